@@ -534,6 +534,38 @@ paths:
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Lanes"}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/passbooks:
+    post:
+      operationId: makePassbooks
+      tags: [log]
+      summary: Make one link for each worker, to all of their accounts
+      description: Needs `passbook`. Takes up to 10,000 accounts. An IBAN with no `bank` is covered at every bank.
+      security: [log: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [workers]
+              properties:
+                workers:
+                  type: array
+                  items: {type: object, required: [worker, accounts], properties: {worker: {type: string}, accounts: {type: array, items: {type: object, required: [account], properties: {account: {type: string}, bank: {type: string}}}}}}
+                reason: {type: string}
+            example: {workers: [{worker: w-48211, accounts: [{account: DE89370400440532013000}]}]}
+      responses:
+        "200":
+          description: OK
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results, pages]
+                properties:
+                  results: {type: array, items: {type: object, required: [worker, link], properties: {worker: {type: string}, link: {type: [string, "null"]}, detail: {type: string, description: Why there is no link.}}}}
+                  pages: {type: array, description: "The page at each watch, up to the #.", items: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/tokens:
     post:
       operationId: postTokens
@@ -545,7 +577,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [name, scopes], properties: {name: {type: string}, scopes: {type: array, items: {enum: [read, pay, cancel, freeze, approve, admin]}}, expires_at_ms: {type: integer}, token: {type: string}, reason: {type: string}}}
+            schema: {type: object, required: [name, scopes], properties: {name: {type: string}, scopes: {type: array, items: {enum: [read, pay, cancel, freeze, approve, admin, passbook]}}, expires_at_ms: {type: integer}, token: {type: string}, reason: {type: string}}}
             example: {name: support, scopes: [read]}
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [name, token], properties: {name: {type: string}, token: {type: string}}}}}}
@@ -557,7 +589,7 @@ paths:
       description: "Needs `admin`."
       security: [log: []]
       responses:
-        "200": {description: OK, content: {application/json: {schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: {type: object, required: [name, scopes, created_by, created_at_ms], properties: {name: {type: string}, scopes: {type: array, items: {enum: [read, pay, cancel, freeze, approve, admin]}}, created_by: {type: string}, created_at_ms: {type: integer}, expires_at_ms: {type: integer}, revoked_at_ms: {type: integer}}}}}}}}}
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [tokens], properties: {tokens: {type: array, items: {type: object, required: [name, scopes, created_by, created_at_ms], properties: {name: {type: string}, scopes: {type: array, items: {enum: [read, pay, cancel, freeze, approve, admin, passbook]}}, created_by: {type: string}, created_at_ms: {type: integer}, expires_at_ms: {type: integer}, revoked_at_ms: {type: integer}}}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/tokens/{name}:
     delete:
@@ -2768,6 +2800,7 @@ components:
         name: {type: string}
         ready: {type: boolean}
         leader: {type: boolean}
+        answers: {type: boolean, description: "True also for a node that is not ready, if it says so."}
     Members:
       type: object
       required: [voters, learners]

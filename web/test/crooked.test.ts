@@ -6,7 +6,6 @@ import { after, before, test } from "node:test";
 import type { Page } from "playwright-core";
 import { Cluster, until } from "./cluster.ts";
 import {
-  COMPLETE,
   check,
   newPage,
   open,
@@ -81,7 +80,7 @@ test("a voided receipt changes the verdict, and ends in a conviction that verify
   const [receipt = ""] = await cluster.issue("VOIDED", [{ id: "voided", amount_minor: 900 }]);
   await cluster.untilSealed();
   const page = await open(await cluster.link("VOIDED"));
-  await shows(page, "#verdict", COMPLETE);
+  await shows(page, "#verdict .warn", "Nothing found");
   assert.deepEqual(await check(page, receipt), ["bad: This receipt is not in your statement"]);
   await shows(page, "#verdict", "It signed a receipt, and did not seal it");
   const withReceipt = cluster.write("with-receipt.json", await save(page, "Save as evidence"));

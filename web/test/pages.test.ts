@@ -746,7 +746,8 @@ test("a connection that is lost while decisions load is not a gap, and offers no
 });
 
 test("an account with no decisions says that nothing is recorded, and what to do", async () => {
-  const page = await openComplete(await cluster.link("NOBODY"));
+  const page = await open(await cluster.link("NOBODY"));
+  await shows(page, "#verdict .warn", "Nothing found");
   await shows(page, "#verdict", "No decision was sealed about this one account, at this one bank");
   await shows(page, "#selection", /Nothing is recorded.*If you expected pay/);
   await picture(page, "empty");

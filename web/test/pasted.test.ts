@@ -170,6 +170,7 @@ test("an entered amount is exact, and one that can be read in two ways is refuse
   for (const amount of ["", "1.250", "1,250", "1,250.50", "1 250", "-5", "5-", "1e3", "5.", "€5"])
     for (const currency of ["EUR", "JPY", "KWD"])
       assert.throws(() => readBooking(amount, currency, "in"), Invalid, amount);
+  assert.throws(() => readBooking("5,000", "JPY", "in"), /as 5000\.$/);
   assert.throws(() => readBooking("5", "$", "in"), Invalid);
   assert.throws(() => readBooking("5", "EUR", ""), Invalid);
 });

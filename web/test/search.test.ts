@@ -33,6 +33,16 @@ test("a date finds that day, however it is written", () => {
   assert.deepEqual(found(local), [720], local);
 });
 
+test("a year, a month's name, a signed amount and other scripts find theirs", () => {
+  assert.deepEqual(found("2026"), [29720]);
+  assert.deepEqual(found("February"), [720]);
+  for (const typed of ["February 6th", "6th February 2027", "2027年02月06日", "２０２７-０２-０６"])
+    assert.deepEqual(found(typed), [720], typed);
+  for (const typed of ["+12.50", "12,50 euros", "１２.５０"])
+    assert.deepEqual(found(typed), [1250], typed);
+  assert.deepEqual(found("12,50 yen"), []);
+});
+
 test("a month finds its days, in that year only", () => {
   for (const typed of ["January 2027", "jan. 2027", "2027-01"])
     assert.deepEqual(found(typed), [1250, 500], typed);

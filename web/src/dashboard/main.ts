@@ -22,6 +22,7 @@ let lastRiseMs = performance.now();
 let boardAnswers = true;
 let watchAnswers = true;
 let audited: number[] = [];
+let otherWatches: string[] = [];
 
 function decisions(status: Status): number {
   return status.lanes.reduce((sum, lane) => sum + lane.decisions, 0);
@@ -61,6 +62,12 @@ function auditCard(audit: Fields | undefined): Child {
   );
 }
 
+function otherDashboards(): HTMLElement {
+  const linkTo = (origin: string) =>
+    Object.assign(element("a", "", new URL(origin).host), { href: `${origin}/dashboard` });
+  return element("ul", "", ...otherWatches.map((origin) => element("li", "", linkTo(origin))));
+}
+
 function standingCard(status: Status): HTMLElement {
   const checked = `Certified by the board at block ${status.height.toLocaleString()}, ${when(status.utcMs)}.`;
   const { tone, title, meaning } = standingOf(
@@ -74,6 +81,10 @@ function standingCard(status: Status): HTMLElement {
     watchAnswers
       ? "Everything below is as it last stood. If the board has stopped, its clock has too, and no deadline is running."
       : "Everything below is as it last stood. The board may be running, so try another watch's dashboard.",
+    !watchAnswers && otherDashboards(),
+    boardAnswers &&
+      isStale(status) &&
+      "The board's time is minutes behind this device's. Check the device's clock.",
     `Last known: ${title.toLowerCase()}.`,
     checked,
   );
@@ -172,25 +183,42 @@ async function refreshWatch(watch: Watch): Promise<void> {
   fill(
     byId("parties"),
     !health && element("li", "wait", "not known"),
-    ...listOf(health?.parties ?? []).map(({ name, ready, leader }) =>
+    ...listOf(health?.parties ?? []).map(({ name, ready, leader, answers }) =>
       element(
         "li",
-        ready ? "good" : "bad",
-        `${name}: ${leader ? "leading" : ready ? "up" : "down"}`,
+        ready ? "good" : answers ? "warn" : "bad",
+        `${name}: ${leader ? "leading" : ready ? "up" : answers ? "up, but not ready" : "down"}`,
       ),
     ),
   );
+}
+
+async function begin(): Promise<Watch> {
+  const trust = await fetchTrust(location.origin);
+  otherWatches = trust.watches
+    .map(({ origin }) => origin)
+    .filter((each) => each !== location.origin);
+  const watch = new Watch(location.origin, trust.genesis);
+  await refreshWatch(watch);
+  followWatch(watch);
+  return watch;
+}
+
+/** Apart from the board, whose silence would leave the nodes' last health standing. */
+async function followWatch(watch: Watch): Promise<void> {
+  for (;;) {
+    await pause(REFRESH_MS);
+    await refreshWatch(watch).catch(noAnswer);
+  }
 }
 
 async function run(): Promise<void> {
   let watch: Watch | undefined;
   for (; ; await pause(REFRESH_MS)) {
     try {
-      watch ??= new Watch(location.origin, (await fetchTrust(location.origin)).genesis);
+      watch ??= await begin();
       fill(byId("fingerprint"), `Board fingerprint ${bytesToHex(watch.genesis.fingerprint)}`);
-      const asked = [refreshWatch(watch), refreshBoard(watch)];
-      await Promise.allSettled(asked);
-      await Promise.all(asked);
+      await refreshBoard(watch);
     } catch (error) {
       boardAnswers = false;
       if (!watch && error instanceof Unreachable) watchAnswers = false;

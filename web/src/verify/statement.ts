@@ -79,8 +79,9 @@ export function historyOf(statement: Statement, lane: number): LaneHistory | und
 }
 
 /** Oldest first. */
-export function entriesOf(statement: Statement): Entry[] {
-  return statement.lanes
+export function entriesOf(...statements: Statement[]): Entry[] {
+  return statements
+    .flatMap(({ lanes }) => lanes)
     .flatMap((history) => history.entries)
     .sort(
       (a, b) =>
@@ -154,6 +155,11 @@ export function windowsToCount(board: Certificate, lane: number): number {
   return Math.max(1, sealedWindows(board, lane));
 }
 
+/** A count may be newer than the certificate, which alone says what lanes there were. */
+export function asOfMs({ board, lanes }: Statement): number {
+  return Math.min(board.status.utcMs, ...lanes.map((history) => history.window.sealedUtcMs));
+}
+
 export function verdictOn(statement: Statement): Verdict {
   const { board, lanes, unfetchedFrom } = statement;
   const lanesWhere = (holds: (history: LaneHistory) => unknown) =>
@@ -164,8 +170,7 @@ export function verdictOn(statement: Statement): Verdict {
   );
   const latest = latestStatus(statement);
   const found = {
-    // A count may be newer than the certificate, which alone says what lanes there were.
-    asOfMs: Math.min(board.status.utcMs, ...lanes.map((history) => history.window.sealedUtcMs)),
+    asOfMs: asOfMs(statement),
     later: lanes
       .flatMap((history) => history.entries)
       .filter(({ window }) => window.window >= sealedWindows(board, window.lane)).length,
@@ -252,10 +257,14 @@ export function toldOf(entry: Entry): Told | undefined {
 }
 
 /** An entry that is not there may have ended any hold. */
-export function heldAtMostIn(statement: Statement): Held[] {
+export function heldAtMostIn(...statements: Statement[]): Held[] {
   const holds = new Holds();
-  for (const told of entriesOf(statement).map(toldOf)) if (told) holds.add(told);
-  const { missing, unfetched, staleLanes, unreadable } = verdictOn(statement);
-  const lacking = missing.length + unfetched.length + staleLanes.length + unreadable;
-  return holds.left().map(([currency, minor]) => [currency, lacking > 0 ? null : minor]);
+  for (const told of entriesOf(...statements).map(toldOf)) if (told) holds.add(told);
+  const lacking = statements
+    .map(verdictOn)
+    .some(
+      ({ missing, unfetched, staleLanes, unreadable }) =>
+        missing.length + unfetched.length + staleLanes.length + unreadable > 0,
+    );
+  return holds.left().map(([currency, minor]) => [currency, lacking ? null : minor]);
 }

@@ -2,6 +2,7 @@
 import type { Offence } from "../verify/conviction.ts";
 import type { Decision } from "../verify/decision.ts";
 import { type Entry, outcomeOf, returnedOf } from "../verify/history.ts";
+import { entriesOf, type Statement } from "../verify/statement.ts";
 import type { Outcome } from "../verify/word.ts";
 import type { Tone } from "./dom.ts";
 
@@ -53,6 +54,19 @@ export function localDate(ms: number): string {
   return new Date(ms - new Date(ms).getTimezoneOffset() * 60_000).toISOString().slice(0, 10);
 }
 
+/** For a file that is saved today. */
+export function datedName(extension: string): string {
+  return `statement-${localDate(Date.now())}.${extension}`;
+}
+
+/** As its newest decision names it. An empty statement does not say whose it is. */
+export function accountOf(statement: Statement): string | undefined {
+  const newest = entriesOf(statement)
+    .reverse()
+    .find((entry) => entry.opened)?.opened?.decision;
+  return newest && `${newest.account} at ${newest.bank}`;
+}
+
 /** From the value of a date field. */
 export function day(value: string): string {
   return new Date(`${value}T00:00:00`).toLocaleDateString(undefined, DAY);
@@ -82,7 +96,11 @@ const CARRIED_OUT: Record<Decision["kind"], string> = {
 
 const OUTCOME_WORDS: Record<Exclude<Outcome, "paid">, [Tone, string, string]> = {
   at_bank: ["warn", "At the bank", "The bank has not settled it yet."],
-  not_sent: ["warn", "Not sent", "It has not been sent to the bank."],
+  not_sent: [
+    "warn",
+    "Not sent",
+    "It has not been sent to the bank. It may be waiting for an approval, or for the bank. If it stays so, ask the platform.",
+  ],
   in_doubt: ["warn", "In doubt", "It was sent, and the bank's answer is not known."],
   cancelled: ["warn", "Cancelled", "It was not carried out, and never will be."],
   rejected: ["warn", "Rejected", "The bank refused it."],

@@ -32,7 +32,9 @@ export function readBooking(amount: string, currency: string, direction: string)
     );
   if (MARK_MAY_BE_FOR_THOUSANDS.test(number))
     throw new Invalid(
-      `${number} can be read in two ways. Write ${whole}${fraction} if the mark is for thousands, or ${number}0 if it is for decimals.`,
+      decimalsOf(code) === 0
+        ? `Write it with no thousands mark, as ${whole}${fraction}.`
+        : `${number} can be read in two ways. Write ${whole}${fraction} if the mark is for thousands, or ${number}0 if it is for decimals.`,
     );
   if (!/^[A-Z]{3}$/.test(code))
     throw new Invalid("Write the currency as its code of three letters, not as a symbol.");

@@ -37,6 +37,8 @@ const MAX_PASTED_CHARACTERS = 200_000;
 export interface Checking {
   genesis: Genesis;
   statement: Statement | undefined;
+  /** The further parts of a joint statement. */
+  others?: Statement[];
   /** Whether the statement was fetched after the text was pasted. */
   justFetched: boolean;
   /** Fetches an entry's outcome again, and says whether that worked. */
@@ -65,7 +67,7 @@ export function checkCards(text: string, checking: Checking): HTMLElement[] {
   const { receipts, rest } = findReceipts(text);
   const cards = receipts.map((receipt) => receiptPlace(receipt, checking));
   if (statement) {
-    const lines = findLines(rest, statement, checking.justFetched);
+    const lines = findLines(rest, statement, checking.justFetched, checking.others);
     if (lines.some((line) => "fault" in line && line.fault.mayBeNewer)) checking.onNewer();
     cards.push(...lines.map((line) => linePlace(line, checking)));
   } else if (findReferences(rest, genesis).length > 0) {
@@ -176,6 +178,12 @@ function summary(places: HTMLElement[]): HTMLElement {
   return line;
 }
 
+/** The same, with the part of a joint statement that a receipt is about. */
+function forReceipt({ leaf }: PublicReceipt, checking: Checking): Checking {
+  const own = checking.others?.find(({ tag }) => same(tag, leaf.tag));
+  return own ? { ...checking, statement: own } : checking;
+}
+
 function receiptPlace(text: string, checking: Checking): HTMLElement {
   const place = element("div", "");
   const askBoard = (...why: string[]) => {
@@ -186,8 +194,9 @@ function receiptPlace(text: string, checking: Checking): HTMLElement {
     const isSettled = (part: PublicPart) => isCurrent || showsSealed(status, part);
     try {
       const receipt = genuine(text, checking.genesis, status);
-      if (checking.statement && isNewer(receipt, checking.statement)) checking.onNewer();
-      if (isSettled(receipt.part)) showReceipt(receipt, checking, place);
+      const own = forReceipt(receipt, checking);
+      if (own.statement && isNewer(receipt, own.statement)) checking.onNewer();
+      if (isSettled(receipt.part)) showReceipt(receipt, own, place);
       else
         askBoard(
           `It says: ${contentOf(receipt)}.`,

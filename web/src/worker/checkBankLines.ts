@@ -41,10 +41,19 @@ export function notAskedAgain(decided: string): Finding {
 /**
  * One for each booking.
  * @param justFetched whether the statement was fetched after the text was pasted
+ * @param others the further parts of a joint statement
  */
-export function findLines(pasted: string, statement: Statement, justFetched = false): Line[] {
+export function findLines(
+  pasted: string,
+  statement: Statement,
+  justFetched = false,
+  others: Statement[] = [],
+): Line[] {
   const entries = new Map(
-    entriesOf(statement).map((entry) => [`${entry.window.lane}-${entry.leaf.slot}`, entry]),
+    entriesOf(statement, ...others).map((entry) => [
+      `${entry.window.lane}-${entry.leaf.slot}`,
+      entry,
+    ]),
   );
   const entryAt = ({ lane, slot }: Reading) => entries.get(`${lane}-${slot}`);
   const lines = readBankLines(
@@ -58,9 +67,13 @@ export function findLines(pasted: string, statement: Statement, justFetched = fa
     for (const entry of line.readings.flatMap((reading) => entryAt(reading) ?? []))
       byEntry.set(entry, [...(byEntry.get(entry) ?? []), line]);
   return lines.flatMap((line): Line | [] => {
-    const [entry, ...others] = line.readings.flatMap((reading) => entryAt(reading) ?? []);
-    if (!entry) return { text: line.text, fault: notListed(line, statement, justFetched) };
-    if (others.length > 0) return { text: line.text, fault: ambiguous(entry, statement) };
+    const [entry, ...rivals] = line.readings.flatMap((reading) => entryAt(reading) ?? []);
+    if (!entry) {
+      const faults = [statement, ...others].map((each) => notListed(line, each, justFetched));
+      // It is proved absent only if it is from every part.
+      return { text: line.text, fault: faults.reduce((a, b) => (a.tone === "bad" ? b : a)) };
+    }
+    if (rivals.length > 0) return { text: line.text, fault: ambiguous(entry, statement) };
     const alike = byEntry.get(entry) ?? [];
     if (alike.length === 1) return { text: line.text, entry };
     if (line !== alike.find(({ readings }) => readings.length === 1)) return [];

@@ -3,7 +3,7 @@ import type { Decision } from "../verify/decision.ts";
 import { type Entry, outcomeOf, returnedOf } from "../verify/history.ts";
 import { type Held, Holds } from "../verify/holds.ts";
 import { instant } from "../verify/saved.ts";
-import { entriesOf, toldOf } from "../verify/statement.ts";
+import { toldOf } from "../verify/statement.ts";
 import { localDate, majorUnits } from "../view/words.ts";
 import type { Catalogue } from "./selection.ts";
 
@@ -88,7 +88,7 @@ function heldCell([currency, minor]: Held): string {
 export function csvOf(catalogue: Catalogue, entries: Entry[]): string {
   const holds = new Holds();
   const chosen = new Set(entries);
-  const rows = entriesOf(catalogue.statement).flatMap((entry) => {
+  const rows = [...catalogue.entries].reverse().flatMap((entry) => {
     const told = toldOf(entry);
     const change = told && holds.add(told);
     return chosen.has(entry) ? rowsOf(catalogue, entry, change) : [];

@@ -2,7 +2,7 @@
 import { type Entry, outcomeOf, returnedOf } from "../verify/history.ts";
 import { type Statement, type Verdict, verdictOn } from "../verify/statement.ts";
 import { button, byId, type Child, download, element, fill } from "../view/dom.ts";
-import { count, day, entryWords, KINDS, money, when } from "../view/words.ts";
+import { accountOf, count, datedName, day, entryWords, KINDS, money, when } from "../view/words.ts";
 import { csvOf } from "./csv.ts";
 import { folded, prints } from "./search.ts";
 import { Catalogue, type Filter } from "./selection.ts";
@@ -14,7 +14,7 @@ const ROWS_A_STEP = 50;
 const SHORT_LIST = 20;
 
 /** Their labels need no explaining. */
-const PLAIN_OUTCOMES = ["paid", "not_sent", "unknown"];
+const PLAIN_OUTCOMES = ["paid", "unknown"];
 
 function typedFilter(): Filter {
   const [words = "", from = "", to = ""] = ["search", "from", "to"].map(
@@ -25,17 +25,22 @@ function typedFilter(): Filter {
 
 export class EntryList {
   private readonly catalogue: Catalogue;
-  private readonly verdict: Verdict;
+  private readonly verdicts: Verdict[];
   private readonly printed = new Map<Entry, string>();
+  private readonly hasSeveralAccounts: boolean;
   private selected: Entry[] = [];
   private drawn = 0;
 
-  constructor(statement: Statement) {
-    this.catalogue = new Catalogue(statement);
-    this.verdict = verdictOn(statement);
+  constructor(statement: Statement, ...others: Statement[]) {
+    this.catalogue = new Catalogue(statement, ...others);
+    this.verdicts = [statement, ...others].map(verdictOn);
     const { entries } = this.catalogue;
-    const newest = entries.find((entry) => entry.opened)?.opened?.decision;
-    fill(byId("account"), newest && `Account ${newest.account} at ${newest.bank}`);
+    const accounts = [statement, ...others].flatMap((each) => accountOf(each) ?? []);
+    this.hasSeveralAccounts = accounts.length > 1;
+    fill(
+      byId("account"),
+      accounts.length > 0 && `Account${this.hasSeveralAccounts ? "s" : ""} ${accounts.join(", ")}`,
+    );
     byId("find").hidden = entries.length === 0;
     byId<HTMLDetailsElement>("find").open ||= entries.length > SHORT_LIST;
     this.filter();
@@ -69,7 +74,7 @@ export class EntryList {
   }
 
   saveCsv(): void {
-    download("statement.csv", "text/csv", csvOf(this.catalogue, this.selected));
+    download(datedName("csv"), "text/csv", csvOf(this.catalogue, this.selected));
   }
 
   /**
@@ -117,7 +122,18 @@ export class EntryList {
       );
     else fill(byId("selection"), entries.length > 0 ? `${all}, newest first` : this.whyEmpty());
     byId("hint").hidden = !terms || entries.length > 0;
-    fill(byId("totals"), ...totalsView(entries, this.catalogue.heldAtMost, Boolean(terms)));
+    fill(
+      byId("totals"),
+      ...totalsView(
+        entries,
+        this.catalogue.heldAtMost,
+        Boolean(terms),
+        (entry) =>
+          entry.opened?.decision.kind === "clawback" &&
+          outcomeOf(entry) === "recorded" &&
+          this.catalogue.followed(entry)?.opened?.decision.kind === "hold",
+      ),
+    );
     fill(byId("csv"), terms ? "Save these as CSV" : "Save as CSV");
     byId("csv").hidden = entries.length === 0;
     fill(byId("entries"));
@@ -125,8 +141,8 @@ export class EntryList {
   }
 
   private whyEmpty(): string {
-    return this.verdict.whole
-      ? "Nothing is recorded for this account. If you expected pay, ask the platform which bank and account it pays you at, and ask your bank whether this link is for that account."
+    return this.verdicts.every(({ whole }) => whole)
+      ? "Nothing is recorded for this account. If you expected pay, ask the platform which bank and account it pays you at, and whether this link is for that account."
       : "No decision about this account could be shown.";
   }
 
@@ -147,15 +163,18 @@ export class EntryList {
         element("strong", `outcome ${words.tone}`, words.label),
         (!PLAIN_OUTCOMES.includes(outcome) || returnedOf(entry) > 0) && ` ${words.meaning}`,
       ),
-      this.verdict.uncounted.has(entry) &&
+      this.verdicts.some(({ uncounted }) => uncounted.has(entry)) &&
         element("strong", "fault", "The operator left this out of your count."),
-      this.verdict.misnumbered.has(entry) &&
+      this.verdicts.some(({ misnumbered }) => misnumbered.has(entry)) &&
         element(
           "strong",
           "fault",
           "The operator gave this a number that it had already used, or a false one, which can hide it.",
         ),
       ...this.relations(entry),
+      this.hasSeveralAccounts &&
+        decision &&
+        element("span", "detail", `${decision.account} at ${decision.bank}`),
       element(
         "span",
         "detail",

@@ -1,7 +1,9 @@
 // A worker's link as it arrives: escaped, wrapped, broken over lines, or inside a sentence.
 import { hexToBytes } from "@noble/hashes/utils.js";
 
-const PASSBOOK = /twp1\.[\w-]{0,48}/;
+/** A joint link first says how many passbooks it has, so that one that was cut is refused. */
+const PASSBOOKS = /of(\d{1,3})(?:\.at(\d{1,4}))?(?:\.twp1\.[\w-]{0,48})+|twp1\.[\w-]{0,48}/;
+const PASSBOOK = /twp1\.[\w-]*/g;
 const WATCHES = /watches=([\w-]{22})/;
 const LAST_ORIGIN = /^.*(https?:\/\/[^/?#]+)/i;
 const BREAKS = /[\s\p{Cf}>]/gu;
@@ -11,6 +13,7 @@ const ESCAPES = /(?:%(?:25)*[0-9a-f]{2})+/gi;
 export interface Link {
   /** The watch that it names, which a bare passbook does not. */
   origin: string | undefined;
+  /** Its whole secret part: one passbook, or several. */
   passbook: string | undefined;
   /** The digest of the watches that the link's maker knew. An older link has none. */
   watches: string | undefined;
@@ -18,13 +21,24 @@ export interface Link {
 
 export function readLink(text: string): Link {
   const plain = unescaped(text.replace(BREAKS, "")).replace(BREAKS, "");
-  const found = PASSBOOK.exec(plain);
+  const found = PASSBOOKS.exec(plain);
   const address = LAST_ORIGIN.exec(plain.slice(0, found?.index))?.[1];
   return {
     origin: address && originOf(address),
     passbook: found?.[0],
     watches: WATCHES.exec(plain)?.[1],
   };
+}
+
+/** None if the link does not have as many as it says. */
+export function passbooksIn({ passbook = "" }: Link): string[] {
+  const found = [...(passbook.match(PASSBOOK) ?? [])];
+  return found.length === Number(PASSBOOKS.exec(passbook)?.[1] ?? 1) ? found : [];
+}
+
+/** Whether the link was made for every bank, when there were fewer. */
+export function lacksOneOf(banks: number, { passbook = "" }: Link): boolean {
+  return banks > Number(PASSBOOKS.exec(passbook)?.[2] ?? banks);
 }
 
 function unescaped(text: string): string {

@@ -1,21 +1,22 @@
 // The worker's page. Served by a watch or opened from a file, it is the same page.
 import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Status } from "../verify/board.ts";
-import { type Entry, outcomeOf } from "../verify/history.ts";
+import type { CertifiedConviction } from "../verify/conviction.ts";
+import type { Entry } from "../verify/history.ts";
 import type { PublicReceipt } from "../verify/receipt.ts";
 import { saveStatement } from "../verify/saved.ts";
-import { entriesOf, noteConvictions, verdictOn } from "../verify/statement.ts";
-import { Invalid, Unreadable } from "../verify/wire.ts";
+import { noteConvictions, verdictOn } from "../verify/statement.ts";
+import { type Bytes, Invalid, same, Unreadable } from "../verify/wire.ts";
 import { convictionCard } from "../view/conviction.ts";
 import { button, byId, type Child, card, download, element, fill } from "../view/dom.ts";
-import { entryWords } from "../view/words.ts";
+import { datedName, entryWords } from "../view/words.ts";
 import { fetchOutcomesAgain } from "../watch/fetchOutcomes.ts";
 import { confirm, fetchCertificate, fetchRecord } from "../watch/fetchStatement.ts";
 import { noAnswer, Unreachable } from "../watch/watch.ts";
 import { checkCards, expireResults } from "./check.ts";
 import { demandInclusion, demandMissing, resumeDemands } from "./demands.ts";
 import { EntryList } from "./entries.ts";
-import { readLink } from "./link.ts";
+import { passbooksIn, readLink } from "./link.ts";
 import {
   isOutOfDate,
   knownOrigins,
@@ -24,10 +25,12 @@ import {
   openFiles,
   openLink,
   ownOrigin,
+  type Parts,
+  statementsIn,
 } from "./open.ts";
 import { openDemands } from "./openDemands.ts";
 import { otherAddresses, sourcesView } from "./sources.ts";
-import { failureCard, staleAndAnswered, verdictCard, wrongsIn } from "./verdict.ts";
+import { failureCard, jointVerdictCard, staleAndAnswered, wrongsIn } from "./verdict.ts";
 
 /** The newest ones. The verdict counts them all, and the dashboard lists them. */
 const OFFENCES_SHOWN = 3;
@@ -36,14 +39,16 @@ const JUDGE_AGE_EVERY_MS = 5000;
 
 /** Stands for the link or file that was asked for last. Work on any earlier one shows nothing. */
 let latest = new AbortController();
-let opened: Opened | undefined;
+/** One for each passbook of a link, or statement of a file. What they share is read from the first. */
+let parts: Opened[] = [];
 let list: EntryList | undefined;
 let linkText = "";
 let demanding: Opened | undefined;
 let shownOutOfDate = false;
 
 function show(): void {
-  const statement = opened?.statement;
+  const [opened] = parts;
+  const [statement, ...others] = statementsIn(parts);
   const fragment = opened?.passbook ? `#${readLink(linkText).passbook}` : "";
   byId("statement").hidden = !statement;
   byId("check").hidden = byId("watches").hidden = !opened;
@@ -54,18 +59,30 @@ function show(): void {
   fill(byId("sources"), ...(opened ? sourcesView(opened, fragment) : []));
   showVerdict();
   expireResults(byId("checked"));
-  const offences = statement ? verdictOn(statement).offences : [opened?.conviction ?? []].flat();
+  const offences = statement ? offencesOf(parts) : [opened?.conviction ?? []].flat();
   fill(byId("offences"), ...offences.slice(-OFFENCES_SHOWN).reverse().map(convictionCard));
   for (const part of ["entries", "totals"]) fill(byId(part));
-  list = statement && new EntryList(statement);
+  list = statement && new EntryList(statement, ...others);
+}
+
+/** Each once, oldest first. */
+function offencesOf(all: Opened[]): CertifiedConviction[] {
+  const found = statementsIn(all).flatMap((statement) => verdictOn(statement).offences);
+  return [...new Map(found.map((each) => [each.proven.index, each])).values()].sort(
+    (a, b) => a.proven.index - b.proven.index,
+  );
+}
+
+function partOf(tag: Bytes): Opened | undefined {
+  return parts.find(({ statement }) => statement && same(statement.tag, tag));
 }
 
 function showVerdict(): void {
-  shownOutOfDate = !!opened && isOutOfDate(opened);
+  shownOutOfDate = parts.some(isOutOfDate);
   fill(
     byId("verdict"),
-    opened?.statement && verdictCard(opened.statement, opened, nextStep(opened)),
-    opened?.conviction &&
+    jointVerdictCard(parts, nextStep),
+    parts[0]?.conviction &&
       card("good", "This conviction is verified", "At least 4 of the board's 7 parties signed it."),
   );
 }
@@ -73,10 +90,10 @@ function showVerdict(): void {
 /** A page that stays open takes back its green verdict and its ticks once they are old. */
 function judgeAge(): void {
   expireResults(byId("checked"));
-  if (opened && isOutOfDate(opened) !== shownOutOfDate) showVerdict();
+  if (parts.length > 0 && parts.some(isOutOfDate) !== shownOutOfDate) showVerdict();
 }
 
-async function load(open: (opening: Opening) => Promise<Opened>): Promise<void> {
+async function load(open: (opening: Opening) => Promise<Parts>): Promise<void> {
   latest.abort();
   latest = new AbortController();
   const wanted = latest.signal;
@@ -89,7 +106,7 @@ async function load(open: (opening: Opening) => Promise<Opened>): Promise<void> 
         `${checked.toLocaleString()} of ${counted.toLocaleString()} decisions so far.`,
       ),
     );
-  opened = undefined;
+  parts = [];
   for (const form of ["filter", "check-form"]) byId<HTMLFormElement>(form).reset();
   for (const part of ["demand", "checked"]) fill(byId(part));
   show();
@@ -97,8 +114,8 @@ async function load(open: (opening: Opening) => Promise<Opened>): Promise<void> 
   try {
     const loaded = await open({ wanted, report });
     if (wanted.aborted) return;
-    opened = loaded;
-    resume(loaded);
+    parts = loaded;
+    loaded.some(resume);
     show();
   } catch (error) {
     const failure = failureCard(error);
@@ -110,11 +127,11 @@ async function load(open: (opening: Opening) => Promise<Opened>): Promise<void> 
       );
     if (error instanceof Invalid)
       failure.append(
-        element("p", "", "Open the whole link from your bank, or ask your bank to send it again."),
+        element("p", "", "Open the whole link that you were given, or ask for it again."),
       );
     say(failure);
   }
-  if (!wanted.aborted) byId<HTMLDetailsElement>("open").open = !opened?.statement;
+  if (!wanted.aborted) byId<HTMLDetailsElement>("open").open = !parts[0]?.statement;
 }
 
 /** @param mayBeBare the page's own address needs no passbook */
@@ -122,10 +139,8 @@ function loadLink(text: string, mayBeBare = false): Promise<void> {
   linkText = text;
   return load(async (opening) => {
     const link = readLink(text);
-    if (!link.passbook && !mayBeBare)
-      throw new Unreadable(
-        "the link was not copied whole, or is not the one that your bank gave you",
-      );
+    if (link.passbook ? passbooksIn(link).length === 0 : !mayBeBare)
+      throw new Unreadable("the link was not copied whole, or is not the one that you were given");
     return openLink(link, opening);
   });
 }
@@ -143,15 +158,7 @@ function nextStep(current: Opened): Child {
   if (!passbook || !statement) return undefined;
   const verdict = verdictOn(statement);
   const demandable = verdict.missing.length + staleAndAnswered(verdict).length > 0;
-  if (!demandable || current.countFell) {
-    const unsure =
-      verdict.unconfirmedLanes.length + verdict.unwatchedLanes.length + verdict.unfetched.length >
-        0 ||
-      verdict.unreadConvictions > 0 ||
-      entriesOf(statement).some((entry) => outcomeOf(entry) === "unknown") ||
-      isOutOfDate(current);
-    return !!unsure && button("Check again", () => loadLink(linkText));
-  }
+  if (!demandable || current.countFell) return button("Check again", () => loadLink(linkText));
   const demand = button("Demand what is missing", async () => {
     const place = element("div", "");
     fill(byId("demand"), place);
@@ -163,15 +170,16 @@ function nextStep(current: Opened): Child {
   return demand;
 }
 
-/** Takes up the demands that this device filed earlier, and did not see to their end. */
-function resume(current: Opened): void {
+/** Takes up the demands that this device filed earlier, and did not see to their end. Says if it has any. */
+function resume(current: Opened): boolean {
   const { passbook, statement } = current;
   const demands = passbook ? openDemands(passbook.tag) : [];
-  if (!passbook || !statement || demands.length === 0) return;
+  if (!passbook || !statement || demands.length === 0) return false;
   const place = element("div", "");
   fill(byId("demand"), place);
   demanding = current;
   pursue(current, place, () => resumeDemands(current, passbook, statement, demands, place));
+  return true;
 }
 
 /** Sees a demand through, and then brings the verdict up to date with whatever came of it. */
@@ -189,7 +197,7 @@ async function pursue(current: Opened, place: HTMLElement, demand: () => Promise
     for (const watch of watches.inOrder.slice(0, 1)) watches.askLast(watch);
   }
   if (demanding === current && place.parentElement === byId("demand")) demanding = undefined;
-  if (opened === current) show();
+  if (parts.includes(current)) show();
 }
 
 function receiptButton(current: Opened, receipt: PublicReceipt, place: HTMLElement): Child {
@@ -208,21 +216,27 @@ function receiptButton(current: Opened, receipt: PublicReceipt, place: HTMLEleme
 
 /** @param mayRefresh whether to fetch the statement again where a newer one may say otherwise */
 function checkPasted(current: Opened, mayRefresh = true): void {
-  const { statement } = current;
-  const known = statement?.receipts.length ?? 0;
+  const [statement, ...others] = statementsIn(parts);
+  const askers = new Map(parts.map((part) => [part, outcomeAsker(part)]));
+  let hasNewBroken = false;
   let newer = false;
   let status: Promise<Status | undefined> | undefined;
   judgeAge();
   const cards = checkCards(byId<HTMLTextAreaElement>("pasted").value, {
     genesis: current.trust.genesis,
     statement,
+    others,
     justFetched: !mayRefresh,
-    askAgain: outcomeAsker(current),
+    askAgain: async (entry) => !!(await askers.get(partOf(entry.leaf.tag) ?? current)?.(entry)),
     currentStatus: () => (status ??= currentStatus(current)),
-    offerDemand: (receipt, place) => receiptButton(current, receipt, place),
+    offerDemand: (receipt, place) =>
+      receiptButton(partOf(receipt.leaf.tag) ?? current, receipt, place),
     onBroken: (receipt) => {
-      if (!statement?.receipts.some(({ text }) => text === receipt.text))
-        statement?.receipts.push(receipt);
+      const receipts = partOf(receipt.leaf.tag)?.statement?.receipts;
+      if (receipts && !receipts.some(({ text }) => text === receipt.text)) {
+        receipts.push(receipt);
+        hasNewBroken = true;
+      }
     },
     onNewer: () => {
       newer = true;
@@ -230,8 +244,12 @@ function checkPasted(current: Opened, mayRefresh = true): void {
     showRow: (entry) => list?.showRow(entry),
   });
   fill(byId("checked"), ...cards);
-  if ((statement?.receipts.length ?? 0) > known) show();
-  if (newer && mayRefresh && current.passbook && demanding !== current) refresh(current);
+  if (hasNewBroken) show();
+  if (newer && mayRefresh && current.passbook && !isDemanding()) refresh(current);
+}
+
+function isDemanding(): boolean {
+  return parts.some((part) => part === demanding);
 }
 
 /** Entries that are asked about at one moment share a fetch. A saved statement cannot ask. */
@@ -248,7 +266,7 @@ function outcomeAsker(current: Opened): (entry: Entry) => Promise<boolean> {
     const found = await fetchOutcomesAgain(watches, passbook, statement, entries).catch(
       (error: unknown) => (wanted.aborted ? undefined : noAnswer(error)),
     );
-    if (opened === current && said() !== before) show();
+    if (parts.includes(current) && said() !== before) show();
     return found;
   };
   return async (entry) => {
@@ -273,15 +291,19 @@ async function refresh(current: Opened): Promise<void> {
   const fresh = await openLink(readLink(linkText), { wanted, report: () => {} }).catch(
     (error: unknown) => (wanted.aborted ? undefined : noAnswer(error)),
   );
-  const unchanged = waiting.isConnected && opened === current && demanding !== current;
+  const unchanged = waiting.isConnected && parts.includes(current) && !isDemanding();
   waiting.remove();
-  if (!unchanged || !fresh?.statement) return;
-  const verdict = verdictOn(fresh.statement);
-  if (!verdict.whole && wrongsIn(verdict, fresh).length === 0) return;
-  fresh.statement.receipts = current.statement?.receipts ?? [];
-  opened = fresh;
+  if (!unchanged || !fresh?.every(isWorthShowing)) return;
+  for (const statement of statementsIn(fresh))
+    statement.receipts = partOf(statement.tag)?.statement?.receipts ?? [];
+  parts = fresh;
   show();
-  checkPasted(fresh, false);
+  checkPasted(fresh[0], false);
+}
+
+function isWorthShowing(part: Opened): boolean {
+  const verdict = part.statement && verdictOn(part.statement);
+  return !!verdict && (verdict.whole || wrongsIn(verdict, part).length > 0);
 }
 
 function on(id: string, type: string, handle: () => unknown): void {
@@ -303,15 +325,15 @@ on("files", "change", () => {
   setAddress(undefined, "pushState");
   load((opening) => openFiles(files, opening));
 });
-on("check-form", "submit", () => opened && checkPasted(opened));
+on("check-form", "submit", () => parts[0] && checkPasted(parts[0]));
 on("filter", "input", () => list?.filter());
 on("filter", "submit", () => list?.filter());
 on("more", "click", () => list?.drawMore());
 on("csv", "click", () => list?.saveCsv());
 on("print", "click", () => print());
 on("save", "click", () => {
-  if (opened?.statement)
-    download("statement.json", "application/json", JSON.stringify(saveStatement(opened.statement)));
+  const lines = statementsIn(parts).map((statement) => JSON.stringify(saveStatement(statement)));
+  if (lines.length > 0) download(datedName("json"), "application/json", lines.join("\n"));
 });
 addEventListener("beforeprint", () => {
   judgeAge();

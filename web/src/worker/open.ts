@@ -1,7 +1,7 @@
 // Opening a link or a saved statement.
 import type { CertifiedConviction } from "../verify/conviction.ts";
 import { type Passbook, parsePassbook } from "../verify/decision.ts";
-import { fieldsOf, parseExactly } from "../verify/fields.ts";
+import { fieldsOf, listOf, parseExactly } from "../verify/fields.ts";
 import { openConviction, openStatement } from "../verify/saved.ts";
 import type { Statement } from "../verify/statement.ts";
 import { readTrust, type Trust } from "../verify/trust.ts";
@@ -12,15 +12,17 @@ import { firstAnswer } from "../watch/asking.ts";
 import { fetchRecord, fetchStatement, type OperatorRecord } from "../watch/fetchStatement.ts";
 import { fetchTrust, noAnswer } from "../watch/watch.ts";
 import { Watches } from "../watch/watches.ts";
-import type { Link } from "./link.ts";
+import { type Link, lacksOneOf, passbooksIn } from "./link.ts";
 
-/** Everything that the page knows about one link or file. */
+/** Everything that the page knows about one passbook or saved item. A link or file may have several. */
 export interface Opened {
   trust: Trust;
   /** The watch that gave `trust`, unless the worker chose it as a file. */
   trustFrom: string | undefined;
   /** Only the watch that gave the list of watches says that it is the true one. */
   watchesUnproven?: boolean;
+  /** The link was made for every bank, and there are more now. */
+  lacksBanks?: boolean;
   watches: Watches;
   passbook?: Passbook;
   /** Only a statement that was just fetched has one. */
@@ -42,6 +44,11 @@ export function isOutOfDate({ statement, record, openedAtMs }: Opened): boolean 
   );
 }
 
+export type Parts = [Opened, ...Opened[]];
+
+/** More would be refused by a watch, which gives each address a share. */
+const PASSBOOKS_AT_ONCE = 3;
+
 export interface Opening {
   /** Aborted once the worker opens something else. */
   wanted: AbortSignal;
@@ -57,7 +64,8 @@ let chosenTrust: Trust | undefined;
 let lastGiven: { trust: Trust; from: string } | undefined;
 
 /** The watches that this page knows to be of the link's own deployment. */
-export function knownOrigins({ passbook = "" }: Link): string[] {
+export function knownOrigins(link: Link): string[] {
+  const [passbook = ""] = passbooksIn(link);
   const trust = chosenTrust ?? lastGiven?.trust;
   try {
     return trust && parsePassbook(passbook, trust.genesis)
@@ -74,7 +82,7 @@ function withTrust(trust: Trust, trustFrom: string | undefined, { wanted }: Open
 }
 
 /** Any watch of the deployment will do. The passbook's check bytes tell which deployment that is. */
-export async function openLink(link: Link, opening: Opening): Promise<Opened> {
+export async function openLink(link: Link, opening: Opening): Promise<Parts> {
   const fromWatch = [...new Set([ownOrigin, link.origin])].flatMap((origin) => origin ?? []);
   const sources: (() => Promise<{ trust: Trust; from?: string }>)[] = [
     ...[chosenTrust ?? []].flat().map((trust) => async () => ({ trust })),
@@ -83,37 +91,63 @@ export async function openLink(link: Link, opening: Opening): Promise<Opened> {
   ];
   if (sources.length === 0)
     throw new Unreadable("paste the whole link, or choose trust.json first");
-  const opened = await firstAnswer(sources, async (source) => {
+  const { opened, passbooks } = await firstAnswer(sources, async (source) => {
     const { trust, from } = await source();
     const found = withTrust(trust, from, opening);
     // A watch that served the page could as well have changed the page.
     if (from && from !== ownOrigin)
       found.watchesUnproven = !trust.file || digestOfWatches(trust.file) !== link.watches;
-    const { passbook } = link;
-    if (passbook) found.passbook = orUnreadable(() => parsePassbook(passbook, trust.genesis));
-    return found;
+    found.lacksBanks = lacksOneOf(listOf(trust.file?.banks ?? []).length, link);
+    const read = (text: string) => orUnreadable(() => parsePassbook(text, trust.genesis));
+    return { opened: found, passbooks: [...new Set(passbooksIn(link))].map(read) };
   });
   if (opened.trustFrom) lastGiven = { trust: opened.trust, from: opened.trustFrom };
-  if (!opened.passbook) return opened;
-  opened.record = await fetchRecord(opened.watches);
-  opened.statement = await fetchStatement(
-    opened.watches,
-    opened.passbook,
-    opened.record,
-    opening.report,
-  );
-  return opened;
+  if (passbooks.length === 0) return [opened];
+  return fetchParts(opened, await fetchRecord(opened.watches), passbooks, opening);
 }
 
-export async function openFiles(files: File[], opening: Opening): Promise<Opened> {
-  const contents = await Promise.all(
-    files.map(async (file) => {
-      const content = parseExactly(await file.text());
-      return orUnreadable(() => fieldsOf(content));
-    }),
+/** All are as of one certificate. */
+async function fetchParts(
+  opened: Opened,
+  record: OperatorRecord,
+  passbooks: Passbook[],
+  { report }: Opening,
+): Promise<Parts> {
+  const parts: (Opened & { passbook: Passbook })[] = passbooks.map((passbook) => ({
+    ...opened,
+    record,
+    passbook,
+  }));
+  const progress = new Map<Opened, [number, number]>();
+  const sum = (at: 0 | 1) => [...progress.values()].reduce((all, each) => all + each[at], 0);
+  const waiting = parts.values();
+  const fetchInTurn = async () => {
+    for (const part of waiting)
+      part.statement = await fetchStatement(part.watches, part.passbook, record, (...figures) => {
+        progress.set(part, figures);
+        report(sum(0), sum(1));
+      });
+  };
+  await Promise.all(Array.from({ length: PASSBOOKS_AT_ONCE }, fetchInTurn));
+  return parts as Opened[] as Parts;
+}
+
+/** A joint statement is saved as one statement a line. */
+function itemsIn(text: string): unknown[] {
+  return text.split(/(?<=\})\s*\n(?=\{)/).map((item) => parseExactly(item));
+}
+
+export async function openFiles(files: File[], opening: Opening): Promise<Parts> {
+  const inFiles = await Promise.all(
+    files.map(async (file) =>
+      itemsIn(await file.text()).map((content) => orUnreadable(() => fieldsOf(content))),
+    ),
   );
+  const contents = inFiles.flat();
   const [saved, ...more] = contents.filter((content) => !content.genesis);
-  if (more.length > 0) throw new Unreadable("choose one statement at a time");
+  const isJoint = [saved, ...more].every((each) => !each?.offence);
+  if (inFiles.filter(([first]) => !first?.genesis).length > 1 || (more.length > 0 && !isJoint))
+    throw new Unreadable("choose one statement at a time");
   const trustFile = contents.find((content) => content.genesis);
   if (trustFile) chosenTrust = orUnreadable(() => readTrust(trustFile));
   const trust = chosenTrust ?? (ownOrigin && (await fetchTrust(ownOrigin)));
@@ -121,5 +155,12 @@ export async function openFiles(files: File[], opening: Opening): Promise<Opened
   const opened = withTrust(trust, chosenTrust ? undefined : ownOrigin, opening);
   if (saved?.offence) opened.conviction = openConviction(saved, trust);
   else if (saved) opened.statement = openStatement(saved, trust);
-  return opened;
+  const others = more.map((each) => ({ ...opened, statement: openStatement(each, trust) }));
+  const tags = [opened, ...others].map(({ statement }) => statement?.tag.join());
+  if (new Set(tags).size < tags.length) throw new Unreadable("the file has one account twice");
+  return [opened, ...others];
+}
+
+export function statementsIn(parts: Opened[]): Statement[] {
+  return parts.flatMap(({ statement }) => statement ?? []);
 }

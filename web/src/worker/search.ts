@@ -24,6 +24,12 @@ export function folded(text: string): string {
     .toLowerCase();
 }
 
+const CJK_DATE = /(\d{4})\s?[年년]\s?(\d\d?)\s?[月월](?:\s?(\d\d?)\s?[日일])?/g;
+const ORDINAL_ENDING = /(?<=(?<![\w.,-])\d\d?)(?:st|nd|rd|th|er)\b/gi;
+const ORDINAL_BY_MONTH = /(?:\p{L}{3,}\s+)?\d\d?(?:st|nd|rd|th|er)\b(?:\s+\p{L}{3,})?/giu;
+const FULL_WIDTH = /[\uff01-\uff5e]/g;
+const SIGN_BEFORE_NUMBER = /(?<!\S)[+\u2212](?=\s?\p{Sc}?\d)/gu;
+const YEAR = /^(?:19|20)\d\d$/;
 const YEAR_FIRST_DATE = /(?<![\w-])(\d{4})([./-])(\d\d?)\2(\d\d?)(?![\w-])/g;
 const NUMERIC_DATE = /(?<![\w.,-])(\d\d?)([./-])(\d\d?)\2(\d{4}|\d\d)(?![\w-])/g;
 const DAY_THEN_MONTH = /(?<![\w.,])(\d\d?)\.?\s+(\p{L}{3,})\.?(?:,?\s+(\d{4}))?(?!\w)/gu;
@@ -111,6 +117,33 @@ function signOf(currency: string): string {
   return sign;
 }
 
+function namesMonth(word: string, { day }: Searched): boolean {
+  return word.length >= 3 && monthNamed(word) === Number(day.slice(5, 7));
+}
+
+const currencyWords = new Map<string, string[]>();
+
+/** Such as "euros" or "dollar", in the device's language or in English. */
+function namesCurrency(word: string, { decision }: Searched): boolean {
+  if (!decision) return false;
+  const style = {
+    style: "currency",
+    currency: decision.currency,
+    currencyDisplay: "name",
+  } as const;
+  const words =
+    currencyWords.get(decision.currency) ??
+    [undefined, "en"].flatMap((locale) =>
+      [1, 2].flatMap((amount) =>
+        folded(
+          new Intl.NumberFormat(locale, { ...style, minimumFractionDigits: 0 }).format(amount),
+        ).split(" "),
+      ),
+    );
+  currencyWords.set(decision.currency, words);
+  return words.includes(word);
+}
+
 /** A space before three digits may part two terms, or the thousands of one amount. */
 export function readSearch(typed: string): Test {
   const readings = [...new Set([typed, typed.replace(THOUSANDS_SPACE, "")])].map(readTerms);
@@ -137,6 +170,14 @@ function readTerms(typed: string): Test[] {
     return taken(onDay(all, year, Number(month), Number(day)));
   };
   const rest = typed
+    .replace(FULL_WIDTH, (wide) => wide.normalize("NFKC"))
+    .replace(SIGN_BEFORE_NUMBER, "")
+    .replace(ORDINAL_BY_MONTH, (all) =>
+      all.split(/\s+/).some(monthNamed) ? all.replace(ORDINAL_ENDING, "") : all,
+    )
+    .replace(CJK_DATE, (all, year, month, day) =>
+      taken(day ? onDay(all, year, Number(month), Number(day)) : inMonth(all, year, Number(month))),
+    )
     .replace(UNIT_AFTER_AMOUNT, (unit) => (unit === "원" ? "₩" : "¥"))
     .replace(YEAR_FIRST_DATE, (all, year, _, month, day) =>
       taken(onDay(all, year, Number(month), Number(day))),
@@ -163,8 +204,13 @@ function readTerms(typed: string): Test[] {
       NUMBER.test(word)
         ? (entry) =>
             isAmount(word, entry) ||
+            (YEAR.test(word) && entry.day.startsWith(word)) ||
             (LONG_NUMBER.test(word) ? entry.text.includes(word) : holdsWhole(entry.text, word))
-        : (entry) => entry.text.includes(word) || printsFigure(entry, word),
+        : (entry) =>
+            entry.text.includes(word) ||
+            printsFigure(entry, word) ||
+            namesMonth(word, entry) ||
+            namesCurrency(word, entry),
     );
   return tests;
 }

@@ -1,5 +1,5 @@
 // Which entries the list shows: by words, by dates, or as one payment with what follows it.
-import { referenceOf } from "../verify/board.ts";
+import { type Genesis, referenceOf } from "../verify/board.ts";
 import type { Entry } from "../verify/history.ts";
 import type { Held } from "../verify/holds.ts";
 import { entriesOf, heldAtMostIn, type Statement } from "../verify/statement.ts";
@@ -17,14 +17,16 @@ export class Catalogue {
   /** Newest first. */
   readonly entries: Entry[];
   readonly heldAtMost: Held[];
+  private readonly genesis: Genesis;
   private readonly byId = new Map<string, Entry>();
   private readonly byRef = new Map<string, Entry[]>();
   private readonly byReplaced = new Map<string, Entry>();
   private readonly searched = new Map<Entry, Searched>();
 
-  constructor(readonly statement: Statement) {
-    this.entries = entriesOf(statement).reverse();
-    this.heldAtMost = heldAtMostIn(statement);
+  constructor(statement: Statement, ...others: Statement[]) {
+    this.genesis = statement.genesis;
+    this.entries = entriesOf(statement, ...others).reverse();
+    this.heldAtMost = heldAtMostIn(statement, ...others);
     for (const entry of this.entries) {
       const decision = entry.opened?.decision;
       if (decision) this.byId.set(decision.id, entry);
@@ -35,7 +37,7 @@ export class Catalogue {
   }
 
   referenceOf(entry: Entry): string {
-    return referenceOf(this.statement.genesis, entry.window.lane, entry.leaf.slot);
+    return referenceOf(this.genesis, entry.window.lane, entry.leaf.slot);
   }
 
   /** The entry that this one's `ref` names. */

@@ -13,9 +13,21 @@ const HEADINGS = {
   release: "Released to you",
 };
 
-/** What is still held is of the whole statement, also beside a `selection` of its entries. */
-export function totalsView(entries: Entry[], heldAtMost: Held[], selection: boolean): Child[] {
+/**
+ * What is still held is of the whole statement, also beside a `selection` of its entries.
+ * @param takesOfHold whether an entry is a recorded claw-back of a hold, which leaves no debt
+ */
+export function totalsView(
+  entries: Entry[],
+  heldAtMost: Held[],
+  selection: boolean,
+  takesOfHold: (entry: Entry) => boolean,
+): Child[] {
   const totals = totalsOf(entries);
+  const recordedHolds = totals.filter(
+    ({ kind, outcome }) => kind === "hold" && outcome === "recorded",
+  );
+  const fromHolds = new Set(entries.filter(takesOfHold));
   const figures = KIND_CODES.flatMap((kind) => {
     const ofKind = totals.filter((total) => total.kind === kind);
     const currencies = [...new Set(ofKind.map((total) => total.currency))];
@@ -23,10 +35,19 @@ export function totalsView(entries: Entry[], heldAtMost: Held[], selection: bool
     const sums = [...paid].map((sum) => element("dd", "", sum));
     return sums.length > 0 ? element("div", "", element("dt", "", HEADINGS[kind]), ...sums) : [];
   });
-  const rest = totals.filter((total) => !isCounted(total));
+  const rest = totalsOf(entries.filter((entry) => !fromHolds.has(entry))).filter(
+    (total) => !isCounted(total),
+  );
+  const kept = totalsOf([...fromHolds]);
   const partsBack = totals.filter((total) => total.returnedMinor > 0);
   return [
     element("dl", "figures", ...figures),
+    recordedHolds.length > 0 &&
+      element(
+        "p",
+        "detail",
+        `Of what was held, ${recordedHolds.map(({ amountMinor, currency }) => money(amountMinor, currency)).join(" and ")} was never sent to your account.`,
+      ),
     ...heldAtMost.map(([currency, minor]) =>
       element(
         "p",
@@ -36,13 +57,14 @@ export function totalsView(entries: Entry[], heldAtMost: Held[], selection: bool
           : heldWords(minor, currency, selection),
       ),
     ),
-    rest.length + partsBack.length > 0 &&
+    rest.length + partsBack.length + kept.length > 0 &&
       element(
         "table",
         "rest",
         element("caption", "", "Decided, but not counted above"),
         ...partsBack.map(partBackRow),
-        ...rest.map(restRow),
+        ...kept.map((total) => restRow(total, "kept out of a hold")),
+        ...rest.map((total) => restRow(total)),
       ),
   ];
 }
@@ -82,8 +104,12 @@ function partBackRow({ kind, returnedMinor, currency }: Total): HTMLElement {
   );
 }
 
-function restRow({ kind, outcome, entries, amountMinor, currency }: Total): HTMLElement {
-  const label = outcomeWords(outcome, kind).label.toLowerCase();
+function restRow(
+  { kind, outcome, entries, amountMinor, currency }: Total,
+  label = outcome === "recorded"
+    ? "recorded as your debt"
+    : outcomeWords(outcome, kind).label.toLowerCase(),
+): HTMLElement {
   return element(
     "tr",
     "",

@@ -1,25 +1,57 @@
 // The one verdict at the top of the page. Everything that the page knows goes into it.
 import { type Entry, type Gap, outcomeOf } from "../verify/history.ts";
-import { entriesOf, type Statement, type Verdict, verdictOn } from "../verify/statement.ts";
+import { asOfMs, entriesOf, type Statement, type Verdict, verdictOn } from "../verify/statement.ts";
 import { Invalid, Unreadable } from "../verify/wire.ts";
-import { type Child, card } from "../view/dom.ts";
+import { type Child, card, element } from "../view/dom.ts";
 import { standingOf } from "../view/standing.ts";
-import { count, describe, outcomeWords, when } from "../view/words.ts";
+import { accountOf, count, describe, outcomeWords, when } from "../view/words.ts";
 import { Unreachable } from "../watch/watch.ts";
-import { isOutOfDate, type Opened } from "./open.ts";
+import { isOutOfDate, type Opened, statementsIn } from "./open.ts";
 
 const NOT_COMPLETE = "This statement is not complete";
 
-export function verdictCard(statement: Statement, opened: Opened, action: Child): HTMLElement {
+const GRAVEST_FIRST = ["bad", "warn", "good"];
+
+/** A joint statement is complete only if each part is. Otherwise its gravest part speaks for it. */
+export function jointVerdictCard(parts: Opened[], actionFor: (part: Opened) => Child): Child {
+  const statements = statementsIn(parts);
+  const cards = parts.flatMap((part) => {
+    const { statement } = part;
+    if (!statement) return [];
+    const made = verdictCard(statement, part, actionFor(part), statements);
+    const rank = GRAVEST_FIRST.findIndex((tone) => made.classList.contains(tone));
+    return { made, rank, statement, isWhole: verdictOn(statement).complete };
+  });
+  const [gravest] = cards.sort((a, b) => a.rank - b.rank || +a.isWhole - +b.isWhole);
+  const lacking = cards.filter(({ isWhole }) => !isWhole).length;
+  if (gravest && cards.length > 1 && (lacking > 0 || gravest.rank === 0))
+    gravest.made.firstElementChild?.after(
+      element(
+        "p",
+        "",
+        `This concerns ${accountOf(gravest.statement) ?? "one of your passbooks"}. Complete: ${cards.length - lacking} of your ${cards.length} passbooks.`,
+      ),
+    );
+  return gravest?.made;
+}
+
+/** @param all the parts of the joint statement to which it belongs */
+export function verdictCard(
+  statement: Statement,
+  opened: Opened,
+  action: Child,
+  all = [statement],
+): HTMLElement {
   const verdict = verdictOn(statement);
   const { record } = opened;
-  const asOf = when(verdict.asOfMs);
+  const entries = entriesOf(...all);
+  const asOf = when(Math.min(...all.map((each) => asOfMs(each))));
   const wrongs = wrongsIn(verdict, opened);
   const holes = holesIn(statement, verdict);
   const rest = [
     verdict.later > 0 &&
       `${count(verdict.later, "decision")} from after that time ${verdict.later === 1 ? "is" : "are"} listed too, and others may be absent.`,
-    ...unpaidIn(entriesOf(statement), statement),
+    ...unpaidIn(entries, statement),
     recordText(verdict, opened),
     action,
   ];
@@ -74,15 +106,19 @@ export function verdictCard(statement: Statement, opened: Opened, action: Child)
       `It matches the operator's own count of your decisions as of ${asOf}. Only a watch can show that none was hidden from that count.`,
       ...rest,
     );
+  const scope =
+    all.length > 1
+      ? `your accounts, under all ${all.length} passbooks`
+      : "this one account, at this one bank";
   const listed =
-    entriesOf(statement).length > 0
-      ? `This is every decision sealed about this one account, at this one bank, as of ${asOf}.`
-      : `No decision was sealed about this one account, at this one bank, as of ${asOf}.`;
+    entries.length > 0
+      ? `This is every decision sealed about ${scope}, as of ${asOf}.`
+      : `No decision was sealed about ${scope}, as of ${asOf}.`;
   if (opened.watchesUnproven)
     return card(
       "warn",
       "Verified, but on one watch's word",
-      "Your link does not confirm that watch's list of the other watches, so it could be hiding a decision. Choose trust.json and open your link again, or ask your bank for a new link.",
+      "Your link does not confirm that watch's list of the other watches, so it could be hiding a decision. Choose trust.json and open your link again, or ask for a new link.",
       ...rest,
     );
   if (!verdict.complete)
@@ -90,6 +126,22 @@ export function verdictCard(statement: Statement, opened: Opened, action: Child)
       "warn",
       "The list is whole, but the convictions could not be read",
       listed,
+      ...rest,
+    );
+  if (opened.lacksBanks)
+    return card(
+      "warn",
+      "Your link is older than one of the banks",
+      "The platform has added a bank since, and whatever it paid you there would not show. Ask it for a new link.",
+      listed,
+      ...rest,
+    );
+  if (entries.length === 0)
+    return card(
+      "warn",
+      "Nothing found",
+      listed,
+      "A link for the wrong account or bank looks the same. Check this link against a line of your bank statement.",
       ...rest,
     );
   return card("good", "Complete and verified", listed, ...rest);

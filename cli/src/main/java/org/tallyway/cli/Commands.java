@@ -1,5 +1,6 @@
 package org.tallyway.cli;
 
+import org.tallyway.cli.control.PassbooksCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -104,6 +105,7 @@ final class Commands {
     // Check the operator
     add(Section.CHECK, "prove", ProveCommand.class);
     add(Section.CHECK, "passbook", PassbookCommand.class);
+    add(Section.CHECK, "passbooks", PassbooksCommand.class);
     add(Section.CHECK, "statement", StatementCommand.class);
     add(Section.CHECK, "verify", VerifyCommand.class);
     add(Section.CHECK, "demand", DemandCommand.class);

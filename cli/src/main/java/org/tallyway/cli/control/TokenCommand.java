@@ -61,7 +61,7 @@ public final class TokenCommand extends Group {
         required = true,
         split = ",",
         paramLabel = "SCOPE",
-        description = "Any of read, pay, cancel, freeze, approve and admin.")
+        description = "Any of read, pay, cancel, freeze, approve, passbook and admin.")
     Set<Scope> scopes = EnumSet.noneOf(Scope.class);
 
     @Option(

@@ -1,5 +1,6 @@
 package org.tallyway.cli.worker;
 
+import org.tallyway.client.statement.WorkerLinks;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "passbook",
     description = {
-      "Print an account's passbook, for the bank to hand to the worker.",
+      "Print an account's passbook, for the bank to hand to the worker. A platform uses `passbooks`.",
       "It is a secret: it opens the account's whole history, though it cannot move money."
     },
     footer = "  tallyway passbook --bank bank-3 --account DE89370400440532013000 --link")
@@ -67,6 +68,7 @@ public final class PassbookCommand extends Subcommand {
       report(Map.of("passbook", passbook), passbook);
       return Exit.DONE;
     }
+    var _ = Deployment.watches(trust);
     List<String> links = WorkerLinks.to(passbook, trust);
     report(
         new TreeMap<>(Map.of("passbook", passbook, "link", links.getFirst(), "links", links)),

@@ -75,7 +75,7 @@ final class ReferenceSearch implements StatementSink {
   public void begin(AccountHistory history) {
     history.counts().stream()
         .map(CertifiedCount::window)
-        .forEach(counted -> lastCountedWindow.put(counted.lane(), counted.window()));
+        .forEach(counted -> lastCountedWindow.merge(counted.lane(), counted.window(), Math::min));
   }
 
   @Override
@@ -92,11 +92,7 @@ final class ReferenceSearch implements StatementSink {
     found.put(reference, entry);
   }
 
-  @Override
-  public void end(Verdict verdict) {
-    compareLines(verdict.complete());
-  }
-
+  /** Call it once every entry has come. */
   void compareLines(boolean complete) {
     List<BankLines.Reading> chosen =
         pasted.mentions().stream().map(each -> listedOrShortest(each).getLast()).toList();

@@ -1,5 +1,8 @@
 package org.tallyway.cli.worker;
 
+import java.io.PrintWriter;
+import org.tallyway.client.statement.JointPassbook;
+import org.tallyway.client.statement.StatementEntry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
@@ -45,7 +48,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "statement",
     description = {
-      "Fetch an account's whole history, with what became of each entry, and verify it.",
+      "Fetch the whole history of a link's accounts, with what became of each entry, and verify it.",
       "The passbook is never sent. Exits 1 unless the history is complete, and 4 if it is",
       "complete but the operator was convicted of cheating about this account."
     },
@@ -62,7 +65,7 @@ public final class StatementCommand extends Subcommand {
       names = "--passbook",
       paramLabel = "P",
       description =
-          "The passbook or link from the bank. Leave it out to be asked, or to pipe it in: other users of this machine can read an argument.")
+          "The passbook or link that you were given. Leave it out to be asked, or to pipe it in: other users of this machine can read an argument.")
   private String passbookText = "-";
 
   @Option(
@@ -107,44 +110,90 @@ public final class StatementCommand extends Subcommand {
           Exit.USAGE, "--amount needs --reference", "Give the bank line's reference.");
     }
     Genesis genesis = target.trust().genesis();
-    Passbook passbook = passbook(genesis);
+    JointPassbook passbooks = passbooks(genesis);
     Optional<ReferenceSearch> search =
         Optional.ofNullable(reference)
             .map(text -> new ReferenceSearch(text, Optional.ofNullable(booking), genesis));
+    Optional<PublicPart> given = receipt(passbooks);
     try (var deployment = new Deployment(target);
         Draft jsonFile = saved == null ? null : Draft.replacingOnly(SAVED_BEGINNING, saved);
         Draft csvFile = csv == null ? null : Draft.replacingOnly(CSV_BEGINNING, csv)) {
-      List<StatementSink> sinks = new ArrayList<>();
-      search.ifPresent(sinks::add);
-      if (json) {
-        sinks.add(new StatementWriter(out(), genesis));
-      } else if (search.isEmpty()) {
-        sinks.add(new StatementText(out(), genesis));
+      var joint = new JointStatement(passbooks.lacksOneOf(target.trust().bankNames()));
+      Optional<StatementCsv> table =
+          csvFile == null
+              ? Optional.empty()
+              : Optional.of(new StatementCsv(csvFile.writer(), genesis));
+      boolean lists = !json && search.isEmpty();
+      List<StatementSink> shared = new ArrayList<>(search.stream().toList());
+      if (passbooks.isSingle()) {
+        // It may be too long to keep in memory.
+        table.ifPresent(shared::add);
+        shared.addAll(lists ? List.of(new StatementText(out(), genesis)) : List.of());
+      } else {
+        shared.add(joint);
       }
-      if (jsonFile != null) {
-        sinks.add(new StatementWriter(jsonFile.writer(), genesis));
+      Optional<Certificate> fresh = deployment.freshCertificate();
+      List<Fetched> parts = new ArrayList<>();
+      for (Passbook passbook : passbooks.parts()) {
+        List<StatementSink> sinks = new ArrayList<>(shared);
+        if (json) {
+          sinks.add(new StatementWriter(out(), genesis));
+        }
+        if (jsonFile != null) {
+          sinks.add(new StatementWriter(jsonFile.writer(), genesis));
+        }
+        parts.add(fetch(deployment, fresh, passbook, given, sinks));
       }
-      if (csvFile != null) {
-        sinks.add(new StatementCsv(csvFile.writer(), genesis));
+      Verdict first = parts.getFirst().verdict();
+      boolean complete = passbooks.isSingle() ? first.complete() : joint.isComplete();
+      Exit exit = complete ? Exit.DONE : Exit.REFUSED;
+      PrintWriter words = json ? err() : out();
+      if (search.isPresent()) {
+        search.get().compareLines(complete);
+        search.get().sentences().forEach(words::println);
+        exit = exit.and(search.get().agrees() ? Exit.DONE : Exit.REFUSED);
       }
-      Exit exit = fetch(deployment, passbook, sinks, search);
+      if (!passbooks.isSingle()) {
+        tell(joint, table, lists, words);
+      } else if (search.isPresent()) {
+        Words.verdict(first).forEach(words::println);
+      }
+      out().flush();
+      exit = exit.and(conclude(parts, fresh.isPresent()));
       if (jsonFile != null) {
         jsonFile.publish();
       }
       if (csvFile != null) {
         csvFile.publish();
       }
-      return exit;
+      boolean cheated = parts.stream().anyMatch(part -> !part.verdict().offences().isEmpty());
+      return exit == Exit.DONE && cheated ? Exit.CHEATED : exit;
     }
   }
 
-  private Exit fetch(
-      Deployment deployment,
-      Passbook passbook,
-      List<StatementSink> sinks,
-      Optional<ReferenceSearch> search)
+  private void tell(
+      JointStatement joint, Optional<StatementCsv> table, boolean lists, PrintWriter words)
       throws IOException {
-    Optional<Certificate> fresh = deployment.freshCertificate();
+    if (table.isPresent()) {
+      for (StatementEntry entry : joint.entries()) {
+        table.get().entry(entry);
+      }
+    }
+    if (lists) {
+      joint.printList(out(), target.trust().genesis());
+    }
+    joint.verdict().forEach(words::println);
+  }
+
+  private record Fetched(Verdict verdict, Optional<GapDemands> demands) {}
+
+  private Fetched fetch(
+      Deployment deployment,
+      Optional<Certificate> fresh,
+      Passbook passbook,
+      Optional<PublicPart> given,
+      List<StatementSink> sinks)
+      throws IOException {
     Certificate board =
         fresh
             .or(() -> fetcher(deployment, passbook, _ -> Optional.empty()).certificateFromServers())
@@ -153,7 +202,10 @@ public final class StatementCommand extends Subcommand {
         demand && fresh.isPresent()
             ? Optional.of(
                 new GapDemands(
-                    deployment, receipt(passbook), deployment.patience(timeoutSeconds), err()))
+                    deployment,
+                    given.filter(its -> its.leaf().tag().equals(passbook.tag())),
+                    deployment.patience(timeoutSeconds),
+                    err()))
             : Optional.empty();
     demands.map(GapDemands::sink).ifPresent(sinks::add);
     ConvictionSource convictions =
@@ -167,28 +219,29 @@ public final class StatementCommand extends Subcommand {
                         .filter(_ -> lane < board.status().lanes().size())
                         .map(its -> its.source(passbook.tag(), lane, board.status())))
             .fetch(board, convictions, StatementSink.all(sinks));
-    Exit exit = verdict.complete() ? Exit.DONE : Exit.REFUSED;
-    if (search.isPresent()) {
-      search.get().sentences().forEach((json ? err() : out())::println);
-      Words.verdict(verdict).forEach((json ? err() : out())::println);
-      exit = exit.and(search.get().agrees() ? Exit.DONE : Exit.REFUSED);
-    }
-    out().flush();
-    if (demands.isPresent()) {
-      saveConvictions(demands.get().convictions());
-      exit = exit.and(demands.get().exit());
-    } else if (fresh.isEmpty()) {
+    return new Fetched(verdict, demands);
+  }
+
+  /** Sees any demands to their end, or else says what to do next. */
+  private Exit conclude(List<Fetched> parts, boolean isFresh) throws IOException {
+    List<GapDemands> demands = parts.stream().flatMap(part -> part.demands().stream()).toList();
+    List<Verdict> lacking =
+        parts.stream().map(Fetched::verdict).filter(verdict -> !verdict.complete()).toList();
+    if (!demands.isEmpty()) {
+      saveConvictions(demands.stream().flatMap(each -> each.convictions().stream()).toList());
+      return demands.stream().map(GapDemands::exit).reduce(Exit.DONE, Exit::and);
+    } else if (!isFresh) {
       err().println("The board could not be reached, so there may be newer decisions than these.");
-      exit = Exit.UNKNOWN;
-    } else if (!verdict.unfetched().isEmpty() && verdict.missing().isEmpty()) {
+      return Exit.UNKNOWN;
+    } else if (lacking.stream()
+        .anyMatch(verdict -> !verdict.unfetched().isEmpty() && verdict.missing().isEmpty())) {
       err()
           .println(
               "Check the connection, and run the command again. If the servers stay silent, add --demand.");
-      exit = Exit.UNKNOWN;
-    } else if (!verdict.complete()) {
-      err().println(advice(verdict));
+      return Exit.UNKNOWN;
     }
-    return exit == Exit.DONE && !verdict.offences().isEmpty() ? Exit.CHEATED : exit;
+    lacking.stream().map(StatementCommand::advice).distinct().forEach(err()::println);
+    return Exit.DONE;
   }
 
   private static String advice(Verdict verdict) {
@@ -239,10 +292,10 @@ public final class StatementCommand extends Subcommand {
         deployment.charter(), passbook, lanes, deployment.witnesses(passbook), CATCH_UP_PATIENCE);
   }
 
-  private Passbook passbook(Genesis genesis) throws IOException {
+  private JointPassbook passbooks(Genesis genesis) throws IOException {
     String text = passbookText.equals("-") ? readPassbook() : passbookText;
     try {
-      return Passbook.parse(text.substring(text.lastIndexOf('#') + 1).strip(), genesis);
+      return JointPassbook.parse(text.substring(text.lastIndexOf('#') + 1).strip(), genesis);
     } catch (InvalidException mistyped) {
       throw new Failure(
           Exit.USAGE,
@@ -265,11 +318,11 @@ public final class StatementCommand extends Subcommand {
         Objects.requireNonNullElse(terminal.readPassword("Passbook or link: "), new char[0]));
   }
 
-  private Optional<PublicPart> receipt(Passbook passbook) {
+  private Optional<PublicPart> receipt(JointPassbook passbooks) {
     try {
       Optional<PublicPart> part = Optional.ofNullable(receipt).map(Receipt::publicPartOf);
       require(
-          part.stream().allMatch(its -> its.leaf().tag().equals(passbook.tag())),
+          part.stream().allMatch(its -> passbooks.parts().stream().map(Passbook::tag).anyMatch(its.leaf().tag()::equals)),
           "the receipt is about another account");
       return part;
     } catch (InvalidException unusable) {

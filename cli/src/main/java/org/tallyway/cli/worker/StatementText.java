@@ -12,6 +12,10 @@ import org.tallyway.runtime.text.Terminal;
 record StatementText(PrintWriter out, Genesis genesis) implements StatementSink {
   @Override
   public void entry(StatementEntry entry) {
+    print(entry, "");
+  }
+
+  void print(StatementEntry entry, String ending) {
     String what =
         entry
             .decision()
@@ -28,12 +32,12 @@ record StatementText(PrintWriter out, Genesis genesis) implements StatementSink 
     out.println(
         Terminal.printable(
                 String.format(
-                    "%s  %-24s %s%s%s",
+                    "%s  %-24s %s%s%s%s",
                     Words.time(entry.sealedAt()),
                     entry.reference().format(genesis),
                     what,
                     Words.partBack(entry).map(part -> "  (" + part + ")").orElse(""),
-                    Words.isHidden(entry) ? "  (HIDDEN from the count)" : ""))
+                    Words.isHidden(entry) ? "  (HIDDEN from the count)" : "", ending))
             .stripTrailing());
   }
 

@@ -1,5 +1,11 @@
 package org.tallyway.cli.worker;
 
+import java.io.BufferedInputStream;
+import java.io.InputStream;
+import java.util.stream.Stream;
+import org.tallyway.protocol.amendment.Charter;
+import org.tallyway.protocol.statement.Signers;
+import org.tallyway.client.statement.StatementSink;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,6 +82,8 @@ public final class VerifyCommand extends Subcommand {
   private Exit exit = Exit.DONE;
   private boolean knowsCurrentKeys;
 
+  private boolean isJoint;
+
   @Override
   protected Exit run() throws IOException {
     knowsCurrentKeys = !offline && target.canvass().height().isPresent();
@@ -99,12 +107,15 @@ public final class VerifyCommand extends Subcommand {
               record(new Result(line, false, FAILED, wrong.getMessage()), null);
             }
           });
+      if (isJoint) {
+        statementVerdict.addFirst(summary());
+      }
       if (opened != null) {
         opened.publish(statementVerdict.isEmpty() ? List.of(summary()) : statementVerdict);
       }
     }
     out().flush();
-    if (statementVerdict.isEmpty()) {
+    if (statementVerdict.isEmpty() || isJoint) {
       err().println(summary());
     }
     return exit;
@@ -130,24 +141,49 @@ public final class VerifyCommand extends Subcommand {
   private void checkStatement(Path path, long line, Genesis genesis) throws IOException {
     Verdict verdict;
     try {
+      Charter charter = target.trust().charter();
+      Signers watches = Witnesses.keysIn(target.trust());
+      StatementSink rows = entry -> addRow(entry, genesis);
+      isJoint = isJoint || hasSecondItem(path);
       verdict =
-          StatementFile.verify(
-              path,
-              target.trust().charter(),
-              Witnesses.keysIn(target.trust()),
-              entry -> addRow(entry, genesis));
+          isJoint
+              ? StatementFile.verifyLine(lineOf(path, line), charter, watches, rows)
+              : StatementFile.verify(path, charter, watches, rows);
     } catch (InvalidException wrong) {
       if (page != null) {
         page.dropRows();
       }
       throw wrong;
     }
-    statementVerdict.addAll(Words.verdict(verdict));
-    statementVerdict.addAll(Words.totals(verdict));
+    List<String> words = new ArrayList<>(Words.verdict(verdict));
+    words.addAll(Words.totals(verdict));
+    if (!isJoint || verdict.entries() > 0 || !verdict.complete()) {
+      statementVerdict.addAll(words);
+    }
     String status = verdict.complete() ? Claim.STATEMENT.code : "incomplete";
     record(
-        new Result(line, verdict.complete(), status, String.join(" ", statementVerdict)),
+        new Result(line, verdict.complete(), status, String.join(" ", words)),
         Claim.STATEMENT);
+  }
+
+  /** A joint statement has each of its parts on a line of its own. */
+  private static boolean hasSecondItem(Path path) throws IOException {
+    try (InputStream in = new BufferedInputStream(Files.newInputStream(path))) {
+      for (int before = 0, last = 0, next = in.read(); next >= 0; next = in.read()) {
+        if (last == '\n') {
+          return before == '}' && next == '{';
+        }
+        before = last == '\r' ? before : last;
+        last = next;
+      }
+      return false;
+    }
+  }
+
+  private static String lineOf(Path path, long line) throws IOException {
+    try (Stream<String> lines = Files.lines(path)) {
+      return lines.skip(line - 1).findFirst().orElse("");
+    }
   }
 
   private void addRow(StatementEntry entry, Genesis genesis) throws IOException {

@@ -23,6 +23,9 @@ import org.tallyway.runtime.text.Money;
 
 /** Amounts, times and users' text, as people read them. */
 final class Words {
+  static final String WHEN_EMPTY =
+      "A link for the wrong account or bank looks the same, so check it against a bank line.";
+
   private static final int MAX_OFFENCES_SHOWN = 10;
 
   private Words() {}
@@ -66,7 +69,14 @@ final class Words {
   static List<String> verdict(Verdict verdict) {
     List<String> lines = new ArrayList<>();
     lines.add(headline(verdict));
-    lines.addAll(verdict.faults());
+    lines.addAll(remarks(verdict));
+    record(verdict).ifPresent(lines::add);
+    return lines;
+  }
+
+  /** Those about this account. */
+  static List<String> remarks(Verdict verdict) {
+    List<String> lines = new ArrayList<>(verdict.faults());
     if (verdict.later() > 0) {
       lines.add(
           "Entries sealed after that time: %s. Others from after it may be absent."
@@ -80,13 +90,16 @@ final class Words {
       lines.add(
           "The operator signed a receipt, and did not seal it: " + decision(receipt.open()) + ".");
     }
-    Status latest = verdict.convictions().latest();
-    if (latest.convictions().size() > 0) {
-      lines.add(
-          "The operator has been convicted of cheating (convictions: %s), and is now %s."
-              .formatted(latest.convictions().size(), latest.standing().code()));
-    }
     return lines;
+  }
+
+  /** The operator's convictions, whomever they concern. */
+  static Optional<String> record(Verdict verdict) {
+    Status latest = verdict.convictions().latest();
+    return Optional.of(
+            "The operator has been convicted of cheating (convictions: %s), and is now %s."
+                .formatted(latest.convictions().size(), latest.standing().code()))
+        .filter(_ -> latest.convictions().size() > 0);
   }
 
   private static String headline(Verdict verdict) {
@@ -98,20 +111,30 @@ final class Words {
           "The operator CHEATED about this account. The list is what it had sealed as of %s: %s.";
     } else if (!verdict.confirmed()) {
       form = "Matches the operator's own count as of %s: %s. No watch has confirmed that count.";
+    } else if (verdict.entries() == 0) {
+      form = "NOTHING FOUND as of %s: %s about this one account at one bank. " + WHEN_EMPTY;
     } else {
       form = "Complete and verified as of %s: %s. It covers one account at one bank.";
     }
     return form.formatted(
-        time(verdict.asOf()), verdict.entries() + (verdict.entries() == 1 ? " entry" : " entries"));
+        time(verdict.asOf()), entries(verdict.entries()));
+  }
+
+  static String entries(long count) {
+    return count + (count == 1 ? " entry" : " entries");
   }
 
   /** What was executed, and then a line for each other outcome. */
   static List<String> totals(Verdict verdict) {
+    return totals(verdict.totals(), verdict.heldAtMost());
+  }
+
+  static List<String> totals(List<Totals.Row> rows, SortedMap<String, Optional<BigInteger>> heldAtMost) {
     Map<PaymentOutcome, List<String>> sums =
         new TreeMap<>(
             Comparator.<PaymentOutcome, Boolean>comparing(its -> its != PaymentOutcome.PAID)
                 .thenComparing(Comparator.naturalOrder()));
-    for (Totals.Row row : verdict.totals()) {
+    for (Totals.Row row : rows) {
       sums.computeIfAbsent(row.group().outcome(), _ -> new ArrayList<>())
           .add(
               row.group().kind().code()
@@ -129,7 +152,7 @@ final class Words {
                 sum ->
                     "Total %s: %s."
                         .formatted(outcome(sum.getKey()), String.join(", ", sum.getValue())));
-    return Stream.concat(lines, stillHeld(verdict.heldAtMost())).toList();
+    return Stream.concat(lines, stillHeld(heldAtMost)).toList();
   }
 
   /**

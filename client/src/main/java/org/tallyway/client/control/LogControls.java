@@ -58,6 +58,15 @@ public final class LogControls {
     return secret;
   }
 
+  /** Gives a result for each worker, in order. Takes up to 10,000 accounts. */
+  public List<PassbookOrder.Result> passbooks(List<PassbookOrder> workers, String reason) {
+    return post(
+            PassbookOrder.PATH,
+            reason,
+            out -> Json.writeList(out, PassbookOrder.WORKERS, workers, PassbookOrder::write))
+        .list("results", PassbookOrder.Result::read);
+  }
+
   /** Expired and revoked ones too. */
   public List<NamedToken> tokens() {
     return get(NamedToken.PATH).list("tokens", NamedToken::read);

@@ -37,6 +37,10 @@ public final class SavedJson {
     return MAPPER.createParser(Files.newInputStream(file));
   }
 
+  public static JsonParser parser(String text) throws IOException {
+    return MAPPER.createParser(text);
+  }
+
   /** A generator that leaves {@code out} open. */
   public static JsonGenerator generator(Writer out) throws IOException {
     return MAPPER.createGenerator(out).disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);

@@ -30,7 +30,7 @@ public record StatementEntry(
     PaymentOutcome outcome,
     Optional<WatchWord<Outcomes>> word) {
   /** The order of a statement: by the time of sealing, then by lane and slot. */
-  static final Comparator<StatementEntry> ORDER =
+  public static final Comparator<StatementEntry> ORDER =
       Comparator.<StatementEntry>comparingLong(entry -> entry.window().sealedAtMs())
           .thenComparingInt(StatementEntry::lane)
           .thenComparingLong(entry -> entry.leaf().slot());

@@ -65,6 +65,21 @@ public final class StatementFile {
    */
   public static Verdict verify(Path file, Charter charter, Signers watches, StatementSink sink)
       throws IOException {
+    return verify(() -> SavedJson.parser(file), charter, watches, sink);
+  }
+
+  /** The same for one line of a joint statement, which has one for each passbook. */
+  public static Verdict verifyLine(String line, Charter charter, Signers watches, StatementSink sink)
+      throws IOException {
+    return verify(() -> SavedJson.parser(line), charter, watches, sink);
+  }
+
+  private interface Text {
+    JsonParser open() throws IOException;
+  }
+
+  private static Verdict verify(Text file, Charter charter, Signers watches, StatementSink sink)
+      throws IOException {
     JsonNode outline = readOutline(file);
     var unlisted = new UnlistedWatches(watches);
     AccountHistory history = readCounts(outline, charter, unlisted);
@@ -131,8 +146,8 @@ public final class StatementFile {
         && ((ObjectNode) outline).remove("still_held") != null;
   }
 
-  private static JsonNode readOutline(Path file) throws IOException {
-    try (JsonParser in = SavedJson.parser(file)) {
+  private static JsonNode readOutline(Text file) throws IOException {
+    try (JsonParser in = file.open()) {
       require(in.nextToken() == JsonToken.START_OBJECT, "a statement is one JSON object");
       JsonNode outline = SavedJson.readWithout(in, ENTRIES);
       require(in.nextToken() == null, "there is more after the statement's end");
@@ -164,8 +179,8 @@ public final class StatementFile {
         .toList();
   }
 
-  private void readEntries(Path file, StatementSink sink) throws IOException {
-    try (JsonParser in = SavedJson.parser(file)) {
+  private void readEntries(Text file, StatementSink sink) throws IOException {
+    try (JsonParser in = file.open()) {
       in.nextToken();
       while (!in.nextFieldName().equals(ENTRIES)) {
         in.nextToken();

@@ -30,7 +30,7 @@ public final class Totals {
   private final Map<Group, Row> rows = new TreeMap<>(ORDER);
   private final Holds holds = new Holds();
 
-  void add(StatementEntry entry) {
+  public void add(StatementEntry entry) {
     entry.decision().ifPresent(decision -> add(decision, entry.outcome(), entry.returnedMinor()));
   }
 
@@ -53,13 +53,13 @@ public final class Totals {
   }
 
   /** An entry that is not there may have ended any hold. */
-  SortedMap<String, Optional<BigInteger>> heldAtMost(boolean hasEveryEntry) {
+  public SortedMap<String, Optional<BigInteger>> heldAtMost(boolean hasEveryEntry) {
     SortedMap<String, Optional<BigInteger>> left = holds.left();
     left.replaceAll((_, minor) -> minor.filter(_ -> hasEveryEntry));
     return left;
   }
 
-  List<Row> rows() {
+  public List<Row> rows() {
     return List.copyOf(rows.values());
   }
 }

@@ -26,7 +26,7 @@ public final class Ibans {
   }
 
   /** What is wrong with an account that was plainly meant as an IBAN. */
-  static Optional<String> faultOf(String account) {
+  public static Optional<String> faultOf(String account) {
     if (account.length() < FEWEST_CHARS
         || isValid(account)
         || KEPT_AS_TYPED.matcher(account).find()) {

@@ -42,6 +42,7 @@ public interface Routes {
     CANCEL(Scope.CANCEL),
     FREEZE(Scope.FREEZE),
     APPROVE(Scope.APPROVE),
+    PASSBOOK(Scope.PASSBOOK),
     MANAGE(Scope.ADMIN);
 
     final @Nullable Scope scope;

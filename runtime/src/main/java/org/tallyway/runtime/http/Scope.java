@@ -12,5 +12,7 @@ public enum Scope {
   /** Letting money go that was stopped. */
   APPROVE,
   /** Tokens, limits, pauses and object stores. */
-  ADMIN
+  ADMIN,
+  /** Making workers' links, which open their accounts for good. */
+  PASSBOOK
 }

@@ -34,12 +34,21 @@ import org.tallyway.runtime.json.JsonException;
 public final class WebRoutes {
   private static final Duration HEALTH_PERIOD = Duration.ofSeconds(2);
   private static final Pattern ESCAPE = Pattern.compile("%(25)*+\\p{XDigit}{2}");
-  private static final Pattern MANGLED_LINK = Pattern.compile("(index\\.html?)?(twp1.*)?");
+  private static final Pattern MANGLED_LINK = Pattern.compile("(index\\.html?)?((of[0-9]+\\.(at[0-9]+\\.)?)?twp1.*)?");
+
+  private static final String NO_PAGE =
+      """
+      <!doctype html><html lang="en"><meta name="viewport" content="width=device-width">\
+      <title>No such page</title><h1>There is no page at this address</h1>\
+      <p>Check that your link was copied whole, or <a href="/">paste it here</a>.</p></html>
+      """;
 
   private record Served(Trust trust, Response file) {}
 
   private enum Health {
     DOWN,
+    /** It answers, as when it is cut off from the others. */
+    UNREADY,
     FOLLOWING,
     LEADING
   }
@@ -86,10 +95,13 @@ public final class WebRoutes {
    */
   private static void serveMangledLink(Exchange exchange, Response page) {
     String bare = ESCAPE.matcher(String.valueOf(exchange.parameter("link"))).replaceAll("");
-    if (!MANGLED_LINK.matcher(bare).matches()) {
+    if (MANGLED_LINK.matcher(bare).matches()) {
+      exchange.respond(page.withHeader("cache-control", "no-store"));
+    } else if (String.valueOf(exchange.header("accept")).contains("text/html")) {
+      exchange.respond(Response.of(404, "text/html; charset=utf-8", NO_PAGE.getBytes(UTF_8)));
+    } else {
       throw Problem.notFound("This node serves nothing at that path.");
     }
-    exchange.respond(page.withHeader("cache-control", "no-store"));
   }
 
   /** The file changes when a node is added, so its text is made again then and only then. */
@@ -111,8 +123,10 @@ public final class WebRoutes {
   }
 
   private static Health healthIn(HttpResult result) {
-    if (!(result instanceof HttpResult.Answered(Response reply)) || reply.status() != 200) {
+    if (!(result instanceof HttpResult.Answered(Response reply))) {
       return Health.DOWN;
+    } else if (reply.status() != 200) {
+      return Health.UNREADY;
     }
     try {
       return Json.parse(reply.body()).bool("leader") ? Health.LEADING : Health.FOLLOWING;
@@ -131,7 +145,8 @@ public final class WebRoutes {
               (item, party) -> {
                 item.writeStartObject();
                 item.writeStringField("name", party.getKey());
-                item.writeBooleanField("ready", party.getValue() != Health.DOWN);
+                item.writeBooleanField("answers", party.getValue() != Health.DOWN);
+ item.writeBooleanField("ready", party.getValue().compareTo(Health.FOLLOWING) >= 0);
                 item.writeBooleanField("leader", party.getValue() == Health.LEADING);
                 item.writeEndObject();
               });

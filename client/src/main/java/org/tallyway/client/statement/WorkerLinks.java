@@ -1,4 +1,4 @@
-package org.tallyway.cli.worker;
+package org.tallyway.client.statement;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -18,15 +18,15 @@ import org.tallyway.runtime.config.Trust;
  * The links to the worker's page. Each has a digest of the watches, by which a saved copy of the
  * page tells whether the watch that it asks has left out or invented another.
  */
-final class WorkerLinks {
+public final class WorkerLinks {
   private static final int DIGEST_BYTES = 16;
 
   private WorkerLinks() {}
 
   /** One for each watch. A fragment stays in the browser, so no watch sees the passbook. */
-  static List<String> to(String passbook, Trust trust) {
+  public static List<String> to(String passbook, Trust trust) {
     String rest = "?watches=" + digestOfWatches(trust) + "#" + passbook;
-    return Deployment.watches(trust).stream().map(url -> url.resolve("/") + rest).toList();
+    return trust.nodes(Role.WATCH).stream().map(watch -> watch.url().resolve("/") + rest).toList();
   }
 
   /** The parties of the log and the ledger decide which watches are independent, or pinned. */

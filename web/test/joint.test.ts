@@ -93,6 +93,23 @@ test("it is not complete while one part, even an empty one, cannot be had", asyn
   await shows(page, "#verdict .warn", "Complete: 27 of your 28 passbooks");
 });
 
+test("what a mirror bank reports is totalled apart, and gets no tick", async () => {
+  const page = await newPage();
+  await page.route(/trust\.json$/, async (route) => {
+    const response = await route.fetch();
+    const json = await response.json();
+    const bank = json.banks.find(({ name }: { name: string }) => name === "bank-4");
+    bank.key_check = `mirror:${bank.key_check}`;
+    await route.fulfill({ response, json });
+  });
+  await page.goto(link);
+  await shows(page, "#verdict", "1 decision went outside Tallyway, on the platform's word");
+  assert.deepEqual(await texts(page, "#totals .outside tr"), ["Pay, paid (1)125.50 EUR"]);
+  assert.equal((await texts(page, "#totals dl div"))[0], "Paid to you9.00 EUR");
+  assert.deepEqual(await check(page, reissue), ["warn: This receipt is in your statement"]);
+  await picture(page, "mirror", true);
+});
+
 test("a link that was cut after a whole passbook is refused", async () => {
   const cut = link.slice(0, link.lastIndexOf(".twp1"));
   assert.match(await verdictOf(await open(cut)), /not copied whole/);

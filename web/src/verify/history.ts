@@ -85,6 +85,8 @@ export interface Entry {
   leafHash: string;
   opened: { key: Bytes; decision: Decision } | undefined;
   word?: Outcomes | undefined;
+  /** Its bank is a mirror, so its outcome is only what the platform says of its old system. */
+  outside?: boolean;
 }
 
 export function outcomeOf(entry: Entry): Outcome {

@@ -18,6 +18,8 @@ export interface Trust {
   watches: ListedWatch[];
   /** The keys of the payment side's account, and of its own watches. */
   paymentSide: Bytes[];
+  /** The banks that move no money, and report what an old system did. */
+  mirrors: string[];
   /** The file as it was read, or nothing if a watch gave only its genesis. */
   file: Fields | undefined;
 }
@@ -47,6 +49,9 @@ export function readTrust(file: Fields): Trust {
         key: bytesOf(node.key),
         independent: !operators.includes(node.party),
       })),
+    mirrors: listOf(file.banks ?? [])
+      .filter((bank) => String(bank.key_check).startsWith("mirror:"))
+      .map((bank) => String(bank.name)),
     file: file.nodes ? file : undefined,
   };
 }

@@ -122,6 +122,19 @@ export function outcomeWords(
 
 /** The words for an entry's outcome, with any part that came back. */
 export function entryWords(entry: Entry): ReturnType<typeof outcomeWords> {
+  const words = bankWords(entry);
+  return entry.outside
+    ? {
+        tone: "warn",
+        label: `${words.label}, outside Tallyway`,
+        meaning: `The platform says of its old system: ${words.label.toLowerCase()}. No bank has confirmed that.`,
+      }
+    : words;
+}
+
+export const OUTSIDE = "outside Tallyway, on the platform's word";
+
+function bankWords(entry: Entry): ReturnType<typeof outcomeWords> {
   const decision = entry.opened?.decision;
   const words = outcomeWords(outcomeOf(entry), decision?.kind ?? "pay");
   if (!decision || returnedOf(entry) === 0) return words;

@@ -201,7 +201,7 @@ function notListed(
 
 /** Whether the bank carried it out, and none of it came back. */
 export function standsPaid(entry: Entry): boolean {
-  return !!entry.opened && outcomeOf(entry) === "paid" && returnedOf(entry) === 0;
+  return !!entry.opened && !entry.outside && outcomeOf(entry) === "paid" && returnedOf(entry) === 0;
 }
 
 /** @param current whether the entry's outcome has just been fetched */
@@ -217,6 +217,7 @@ export function judgeLine(entry: Entry, booking: Booking | undefined, current: b
   const difference = booking && differenceOf(booking, decision);
   if (difference)
     return finding("bad", difference, decided, "If you entered it rightly, ask your bank why.");
+  if (entry.outside) return finding("warn", "This was handled outside Tallyway", decided);
   if (!standsPaid(entry)) return unpaid(entry, decided);
   if (!current) return notAskedAgain(decisionIn(decision));
   return booking

@@ -4,7 +4,7 @@ import { type Entry, outcomeOf, returnedOf } from "../verify/history.ts";
 import { type Held, Holds } from "../verify/holds.ts";
 import { instant } from "../verify/saved.ts";
 import { toldOf } from "../verify/statement.ts";
-import { localDate, majorUnits } from "../view/words.ts";
+import { localDate, majorUnits, OUTSIDE } from "../view/words.ts";
 import type { Catalogue } from "./selection.ts";
 
 type Row = Record<string, string | number>;
@@ -45,7 +45,7 @@ function cellsOf(catalogue: Catalogue, entry: Entry): Row {
     lane: entry.window.lane,
     slot: entry.leaf.slot,
     ordinal: entry.leaf.ordinal,
-    outcome: quoted(outcomeOf(entry)),
+    outcome: quoted(outcomeOf(entry) + (entry.outside ? ` (${OUTSIDE})` : "")),
     returned_minor: returnedOf(entry) || '""',
     local_date: quoted(localDate(entry.window.sealedUtcMs)),
     paid: carriedOut(entry, "pay"),
@@ -59,7 +59,7 @@ function cellsOf(catalogue: Catalogue, entry: Entry): Row {
 /** What the bank carried out of that kind, less any part that came back, so a column adds up. */
 function carriedOut(entry: Entry, kind: Decision["kind"]): string {
   const decision = entry.opened?.decision;
-  return decision?.kind === kind && outcomeOf(entry) === "paid"
+  return decision?.kind === kind && outcomeOf(entry) === "paid" && !entry.outside
     ? majorUnits(Math.max(0, decision.amount_minor - returnedOf(entry)), decision.currency)
     : '""';
 }

@@ -161,7 +161,8 @@ export class EntryList {
         "span",
         "fate",
         element("strong", `outcome ${words.tone}`, words.label),
-        (!PLAIN_OUTCOMES.includes(outcome) || returnedOf(entry) > 0) && ` ${words.meaning}`,
+        (!PLAIN_OUTCOMES.includes(outcome) || returnedOf(entry) > 0 || !!entry.outside) &&
+          ` ${words.meaning}`,
       ),
       this.verdicts.some(({ uncounted }) => uncounted.has(entry)) &&
         element("strong", "fault", "The operator left this out of your count."),

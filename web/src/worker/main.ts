@@ -5,7 +5,7 @@ import type { CertifiedConviction } from "../verify/conviction.ts";
 import type { Entry } from "../verify/history.ts";
 import type { PublicReceipt } from "../verify/receipt.ts";
 import { saveStatement } from "../verify/saved.ts";
-import { noteConvictions, verdictOn } from "../verify/statement.ts";
+import { entriesOf, noteConvictions, verdictOn } from "../verify/statement.ts";
 import { type Bytes, Invalid, same, Unreadable } from "../verify/wire.ts";
 import { convictionCard } from "../view/conviction.ts";
 import { button, byId, type Child, card, download, element, fill } from "../view/dom.ts";
@@ -49,6 +49,8 @@ let shownOutOfDate = false;
 function show(): void {
   const [opened] = parts;
   const [statement, ...others] = statementsIn(parts);
+  for (const entry of entriesOf(...statementsIn(parts)))
+    entry.outside = !!opened?.trust.mirrors.includes(entry.opened?.decision.bank ?? "");
   const fragment = opened?.passbook ? `#${readLink(linkText).passbook}` : "";
   byId("statement").hidden = !statement;
   byId("check").hidden = byId("watches").hidden = !opened;

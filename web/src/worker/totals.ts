@@ -4,7 +4,7 @@ import type { Entry } from "../verify/history.ts";
 import type { Held } from "../verify/holds.ts";
 import { type Total, totalsOf } from "../verify/statement.ts";
 import { type Child, element } from "../view/dom.ts";
-import { KINDS, money, outcomeWords } from "../view/words.ts";
+import { KINDS, money, OUTSIDE, outcomeWords } from "../view/words.ts";
 
 const HEADINGS = {
   pay: "Paid to you",
@@ -18,11 +18,13 @@ const HEADINGS = {
  * @param takesOfHold whether an entry is a recorded claw-back of a hold, which leaves no debt
  */
 export function totalsView(
-  entries: Entry[],
+  all: Entry[],
   heldAtMost: Held[],
   selection: boolean,
   takesOfHold: (entry: Entry) => boolean,
 ): Child[] {
+  const entries = all.filter(({ outside }) => !outside);
+  const outside = totalsOf(all.filter(({ outside }) => outside));
   const totals = totalsOf(entries);
   const recordedHolds = totals.filter(
     ({ kind, outcome }) => kind === "hold" && outcome === "recorded",
@@ -65,6 +67,16 @@ export function totalsView(
         ...partsBack.map(partBackRow),
         ...kept.map((total) => restRow(total, "kept out of a hold")),
         ...rest.map((total) => restRow(total)),
+      ),
+    outside.length > 0 &&
+      element(
+        "table",
+        "rest outside",
+        element("caption", "", `Not counted above: ${OUTSIDE}`),
+        ...outside.map((total) =>
+          restRow(total, outcomeWords(total.outcome, total.kind).label.toLowerCase()),
+        ),
+        ...outside.filter((total) => total.returnedMinor > 0).map(partBackRow),
       ),
   ];
 }

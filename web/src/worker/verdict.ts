@@ -4,7 +4,7 @@ import { asOfMs, entriesOf, type Statement, type Verdict, verdictOn } from "../v
 import { Invalid, Unreadable } from "../verify/wire.ts";
 import { type Child, card, element } from "../view/dom.ts";
 import { standingOf } from "../view/standing.ts";
-import { accountOf, count, describe, outcomeWords, when } from "../view/words.ts";
+import { accountOf, count, describe, OUTSIDE, outcomeWords, when } from "../view/words.ts";
 import { Unreachable } from "../watch/watch.ts";
 import { isOutOfDate, type Opened, statementsIn } from "./open.ts";
 
@@ -46,12 +46,14 @@ export function verdictCard(
   const { record } = opened;
   const entries = entriesOf(...all);
   const asOf = when(Math.min(...all.map((each) => asOfMs(each))));
+  const outside = entries.filter((entry) => entry.outside).length;
   const wrongs = wrongsIn(verdict, opened);
   const holes = holesIn(statement, verdict);
   const rest = [
     verdict.later > 0 &&
       `${count(verdict.later, "decision")} from after that time ${verdict.later === 1 ? "is" : "are"} listed too, and others may be absent.`,
     ...unpaidIn(entries, statement),
+    outside > 0 && `${count(outside, "decision")} went ${OUTSIDE}.`,
     recordText(verdict, opened),
     action,
   ];

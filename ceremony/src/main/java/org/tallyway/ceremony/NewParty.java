@@ -71,7 +71,7 @@ public final class NewParty {
   }
 
   private static KnownBank createBank(PartyDirectory files, String bank) {
-    return new KnownBank(bank, KeyFiles.createBankKey(files.bankKey(bank)));
+    return KnownBank.added(bank, KeyFiles.createBankKey(files.bankKey(bank)));
   }
 
   private static void createTokens(PartyDirectory files, List<Role> roles) {

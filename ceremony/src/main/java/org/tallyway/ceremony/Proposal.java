@@ -3,12 +3,14 @@ package org.tallyway.ceremony;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.tallyway.protocol.amendment.Change;
 import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.config.ConfigException;
 import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.KeyFiles;
+import org.tallyway.runtime.config.KnownBank;
 import org.tallyway.runtime.config.Listing;
 import org.tallyway.runtime.config.Names;
 import org.tallyway.runtime.config.Node;
@@ -25,11 +27,23 @@ public record Proposal(Change change, Listing listing) {
 
   /** Uses the bank's key in the directory, and makes one if there is none. */
   public static Proposal addBank(PartyDirectory files, String bank) {
+    return addBank(files, bank, Optional.empty());
+  }
+
+  /**
+   * The same for one that may have been retired, and comes back as real or as a mirror as it was.
+   */
+  public static Proposal addBank(PartyDirectory files, String bank, Optional<KnownBank> before) {
     Path key = files.bankKey(Names.require(bank));
     if (!Files.exists(key)) {
       var _ = KeyFiles.createBankKey(key);
     }
-    return of(new Change.AddBank(bank, KeyFiles.checkOf(KeyFiles.unlistedBankKey(files, bank))));
+    String check = KeyFiles.checkOf(KeyFiles.unlistedBankKey(files, bank));
+    KnownBank added =
+        before
+            .filter(known -> known.checkOfKey().equals(check))
+            .orElse(KnownBank.added(bank, check));
+    return of(new Change.AddBank(bank, added.keyCheck()));
   }
 
   /** Adds the lanes or shards whose nodes the trust file lists ahead of their amendment. */

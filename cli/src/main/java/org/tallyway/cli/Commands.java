@@ -1,6 +1,5 @@
 package org.tallyway.cli;
 
-import org.tallyway.cli.control.PassbooksCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +13,7 @@ import org.tallyway.cli.brakes.BatchCommand;
 import org.tallyway.cli.brakes.LimitsCommand;
 import org.tallyway.cli.control.AuditEventsCommand;
 import org.tallyway.cli.control.FreezeCommand;
+import org.tallyway.cli.control.PassbooksCommand;
 import org.tallyway.cli.control.TokenCommand;
 import org.tallyway.cli.control.UnfreezeCommand;
 import org.tallyway.cli.deploy.BackupCommand;
@@ -35,12 +35,14 @@ import org.tallyway.cli.log.ResumeCommand;
 import org.tallyway.cli.pay.BenchCommand;
 import org.tallyway.cli.pay.CancelCommand;
 import org.tallyway.cli.pay.DecideCommand;
+import org.tallyway.cli.pay.ImportCommand;
 import org.tallyway.cli.pay.PayCommand;
 import org.tallyway.cli.pay.PayoutCommand;
 import org.tallyway.cli.pay.ProveCommand;
 import org.tallyway.cli.reconcile.ProfileCommand;
 import org.tallyway.cli.reconcile.ReconcileCommand;
 import org.tallyway.cli.reconcile.ReturnedCommand;
+import org.tallyway.cli.records.DifferencesCommand;
 import org.tallyway.cli.records.ExportCommand;
 import org.tallyway.cli.records.OpenListCommand;
 import org.tallyway.cli.records.SearchCommand;
@@ -97,6 +99,8 @@ final class Commands {
     add(Section.PAY, "totals", TotalsCommand.class);
     add(Section.PAY, "export", ExportCommand.class);
     add(Section.PAY, "relay", RelayCommand.class);
+    add(Section.PAY, "import", ImportCommand.class);
+    add(Section.PAY, "differences", DifferencesCommand.class);
     add(Section.PAY, "fetch", FetchCommand.class);
     add(Section.PAY, "doubts", DoubtsCommand.class);
     add(Section.PAY, "reconcile", ReconcileCommand.class);

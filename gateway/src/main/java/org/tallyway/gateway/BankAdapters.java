@@ -51,6 +51,8 @@ import org.tallyway.gateway.bank.keyed.Provider;
 import org.tallyway.gateway.bank.keyed.ReadLimits;
 import org.tallyway.gateway.bank.keyed.SharedPlaces;
 import org.tallyway.gateway.bank.keyed.Standing;
+import org.tallyway.gateway.bank.mirror.Awaited;
+import org.tallyway.gateway.bank.mirror.MirrorProvider;
 import org.tallyway.gateway.bank.stripe.StripeAccount;
 import org.tallyway.gateway.bank.stripe.StripeLimits;
 import org.tallyway.gateway.bank.stripe.StripeProvider;
@@ -84,6 +86,9 @@ final class BankAdapters {
   }
 
   private static final int DEFAULT_REQUESTS = 1024;
+
+  /** A mirror asks in lists, so these take a few requests. */
+  private static final int MIRROR_QUESTIONS = 8192;
 
   private static final int SANDBOX_REQUESTS_ON_LOOP = 4096;
 
@@ -239,6 +244,20 @@ final class BankAdapters {
               isSet(bank, NEVER_RESENT),
               DEFAULT_REQUESTS,
               loop -> outside(bank, loop));
+      case MirrorRule.ADAPTER -> {
+        URI url = url(bank);
+        Supplier<String> token = token(bank);
+        Set<Kind> kinds = bank.options().containsKey("kinds") ? kinds(bank) : Set.of(Kind.PAY);
+        var keyed = new Keyed(bank, MIRROR_QUESTIONS, ReadLimits.none());
+        var awaited =
+            new Awaited(
+                reference ->
+                    amounts.thenComposeAsync(log -> log.decisionOf(reference), context.loop()));
+        yield loop ->
+            keyed.bank(
+                loop,
+                new MirrorProvider(outside(bank, loop), url, bank.name(), token, kinds, awaited));
+      }
       case "stripe" -> {
         URI url = url(bank);
 
@@ -341,7 +360,7 @@ final class BankAdapters {
           bank,
           "adapter",
           "there is no such adapter",
-          "Use http, http_keys, iso20022, stripe or sandbox, or name its jar in options.jar.");
+          "Use http, http_keys, iso20022, stripe, mirror or sandbox, or name its jar in options.jar.");
     }
     Path jar = context.config().resolve(bank.option("jar"));
     try {

@@ -33,6 +33,8 @@ final class BankOptions {
           KEYS + "rail",
           "stripe",
           REQUESTS + "rail test_mode payee_codes",
+          MirrorRule.ADAPTER,
+          "url token_file kinds",
           "iso20022",
           FILES);
 

@@ -3,9 +3,11 @@ package org.tallyway.gateway;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -25,6 +27,7 @@ import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.NodeSettings;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
 
 /**
  * The banks that one gateway process pays into. It takes up each bank that is added to its settings
@@ -40,6 +43,7 @@ final class ServedBanks {
   private final NodeContext context;
   private final BankAdapters adapters;
   private final BankKeys keys;
+  private final Map<String, BankSettings> settingsInUse = new HashMap<>();
   private final Map<String, Prepared> prepared = new LinkedHashMap<>();
 
   /** Each bank once for each loop. */
@@ -51,12 +55,16 @@ final class ServedBanks {
   ServedBanks(NodeContext context, BankAdapters adapters) {
     this.context = context;
     this.adapters = adapters;
-    keys =
-        new BankKeys(
-            bank -> context.config().with(context.trust()).bankKey(bank),
-            bank -> context.trust().bank(bank).isPresent());
+    keys = new BankKeys(this::keyOf, bank -> context.trust().bank(bank).isPresent());
     context.config().banks().forEach(this::prepare);
     reportKeys();
+  }
+
+  /** The settings are those that its adapter was made from, whatever the file says now. */
+  private BankKey keyOf(String bank) {
+    Trust trust = context.trust();
+    MirrorRule.check(Objects.requireNonNull(settingsInUse.get(bank)), trust.bank(bank));
+    return context.config().with(trust).bankKey(bank);
   }
 
   /** The banks so far, for a new core. Only that loop may use the map. */
@@ -101,6 +109,7 @@ final class ServedBanks {
   }
 
   private Prepared prepare(BankSettings settings) {
+    settingsInUse.put(settings.name(), settings);
     var _ = keys.read(settings.name());
     var bank = new Prepared(settings, adapters.of(settings), adapters.lackingIn(settings));
     bank.lacking().ifPresent(what -> LOG.log(System.Logger.Level.WARNING, what));

@@ -10,6 +10,7 @@ import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.protocol.amendment.Seats;
 import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.runtime.config.KnownBank;
 import org.tallyway.runtime.config.Listing;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Trust;
@@ -84,7 +85,13 @@ record Description(
   private static String words(Change change, Seats before) {
     return switch (change) {
       case Change.AddBank(String name, String keyCheck) ->
-          "adds the bank " + name + ", whose key has the check " + keyCheck;
+          "adds the bank "
+              + name
+              + (new KnownBank(name, keyCheck).isMirror()
+                  ? " as a mirror, which moves no money"
+                  : "")
+              + ", whose key has the check "
+              + keyCheck;
       case Change.RetireBank(String name) -> "retires the bank " + name;
       case Change.AddLanes(int lanes) -> "grows the log to " + lanes + " lanes";
       case Change.AddShards(int shards) -> "grows the ledger to " + shards + " shards";

@@ -105,7 +105,7 @@ final class ProposeCommand extends Group {
             "the deployment has had that bank, and DIR lacks its key",
             "Choose a new name, or copy its key here.");
       }
-      return Proposal.addBank(holder, bank);
+      return Proposal.addBank(holder, bank, target.trust().bank(bank));
     }
   }
 

@@ -17,6 +17,7 @@ import org.tallyway.cli.shell.Network;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.TallywayClient;
+import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.PayoutQueries;
 import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.protocol.decision.Decision;
@@ -61,6 +62,25 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
   /** See {@link Pipeline.Job#keepsOrder}. */
   abstract boolean keepsOrder();
 
+  /** Why this command does not send a decision that the log might take. */
+  Optional<String> objectionTo(Decision decision) {
+    return Optional.empty();
+  }
+
+  private Rows<Decision> screened(Rows<Decision> rows) {
+    return () -> rows.next().map(this::screened);
+  }
+
+  private Row<Decision> screened(Row<Decision> row) {
+    if (!(row instanceof Row.Send<Decision>(long line, String id, Decision decision))) {
+      return row;
+    }
+    return objectionTo(decision)
+        .map(why -> new DecisionResult.Refused(id, DecisionResult.Refusal.INVALID, why))
+        .<Row<Decision>>map(refusal -> new Row.Settled<>(ResultLine.of(line, refusal)))
+        .orElse(row);
+  }
+
   final Exit sendFile() throws IOException, InterruptedException {
     if (!TABLE_NAME.matcher(file).matches()) {
       try (InputStream in = open()) {
@@ -78,7 +98,7 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
       throws IOException, InterruptedException {
     if (check) {
       return new DryRun(target.trustIfKnown().map(Trust::bankNames), this::accountForm, json, out())
-          .run(table == null ? format.apply(in) : TableIdCheck.rowByRow(table, exactIds));
+          .run(screened(table == null ? format.apply(in) : TableIdCheck.rowByRow(table, exactIds)));
     }
     var log = new Endpoints.Service(target.urls(Role.LOG), target.token(Token.LOG));
     try (var job = new Sending(log, trustSource(log))) {
@@ -88,9 +108,9 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
       }
       Pipeline<Decision, R> pipeline = new Pipeline<>(job, patience());
       if (table == null) {
-        return pipeline.run(in, format, out(), err());
+        return pipeline.run(in, format.andThen(this::screened), out(), err());
       }
-      Rows<Decision> rows = job.withoutResaved(table);
+      Rows<Decision> rows = screened(job.withoutResaved(table));
       return pipeline.run(in, _ -> rows, out(), err());
     }
   }

@@ -10,6 +10,7 @@ enum Ending {
   PAID_NOW_OR_EARLIER("paid by this run or an earlier one", Exit.DONE),
   RECORDED("recorded with no money moved", Exit.DONE),
   IN_BATCH("logged and not sent", Exit.DONE),
+  IMPORTED("imported with the old system's outcome", Exit.DONE),
   PROVEN("proven", Exit.DONE),
   CANCELLED("cancelled", Exit.DONE),
   /** Not {@link Exit#DONE}, so that no script pays anew after cancelling a mistyped id. */

@@ -140,6 +140,12 @@ public final class ReconcileCommand extends Subcommand {
     }
     var _ = forPeriod(() -> Period.ALWAYS.between(start(), end()));
     Trust trust = target.canvass().trust();
+    if (trust.mirrorBankNames().contains(options.bank)) {
+      throw new Failure(
+          Exit.USAGE,
+          "a mirror bank moves no money, so it has no statement",
+          "Compare it with the old system by `tallyway differences`.");
+    }
     Path folder = options.folder(target);
     Profile profile = StatementFolder.profileIn(folder);
     try (var input = new InputFile(file);

@@ -24,7 +24,7 @@ abstract class RecordsCommand extends Subcommand {
   static final String FROM_HELP = "The period's start: an RFC 3339 time, or a date in UTC.";
   static final String TO_HELP = "The first moment after the period.";
 
-  @Mixin private Target target = new Target();
+  @Mixin Target target = new Target();
 
   abstract void ask(RecordQueries records) throws IOException, InterruptedException;
 

@@ -133,6 +133,17 @@ public final class Target extends Directory {
     return KeyFiles.bankKey(party(party -> party.bankKey(known.name())), known);
   }
 
+  /** Fails unless that bank moves no money. */
+  public void requireMirror(String bank) {
+    if (!trust().mirrorBankNames().contains(bank)
+        && !currentTrust().mirrorBankNames().contains(bank)) {
+      throw new Failure(
+          Exit.USAGE,
+          "this deployment has no mirror bank of that name",
+          "Add one with `tallyway amend propose add-bank mirror-NAME`, as docs/shadow.md says.");
+    }
+  }
+
   /** The form of a bank's accounts, if DIR holds it, and else the usual one. */
   public AccountForm accountForm(String bank) {
     return KeyFiles.accountForm(party(party -> party.accountForm(bank)), bank);

@@ -54,7 +54,7 @@ final class JointStatement implements StatementSink {
     return !lacksBanks && parts.stream().allMatch(part -> part.verdict().complete());
   }
 
-  void printList(PrintWriter out, Genesis genesis) {
+  void printList(PrintWriter out, Genesis genesis, SeparateTotals apart) {
     Map<String, String> reissues = new HashMap<>();
     var totals = new Totals();
     for (StatementEntry entry : entries()) {
@@ -64,7 +64,7 @@ final class JointStatement implements StatementSink {
           .map(decision -> decision.details().replaces())
           .ifPresent(id -> reissues.put(IdForms.composed(id), entry.reference().format(genesis)));
     }
-    var text = new StatementText(out, genesis);
+    var text = new StatementText(out, genesis, apart);
     for (StatementEntry entry : entries()) {
       Optional<Decision> decision = entry.decision();
       text.print(
@@ -76,7 +76,7 @@ final class JointStatement implements StatementSink {
               + decision.map(its -> "  [" + accountOf(its) + "]").orElse(""));
     }
     boolean hasEveryEntry = parts.stream().allMatch(part -> part.verdict().matchesCount());
-    Words.totals(totals.rows(), totals.heldAtMost(hasEveryEntry)).forEach(out::println);
+    apart.lines(totals.heldAtMost(hasEveryEntry)).forEach(out::println);
   }
 
   /** The verdict in one sentence, then whatever a reader should know of each part. */
@@ -98,7 +98,10 @@ final class JointStatement implements StatementSink {
 
   private String headline() {
     Instant asOf =
-        parts.stream().map(part -> part.verdict().asOf()).min(Comparator.naturalOrder()).orElseThrow();
+        parts.stream()
+            .map(part -> part.verdict().asOf())
+            .min(Comparator.naturalOrder())
+            .orElseThrow();
     String form;
     if (!isComplete()) {
       form = "NOT COMPLETE as of %s: %s verified, under %s.";

@@ -14,7 +14,6 @@ import org.tallyway.client.statement.AccountHistory;
 import org.tallyway.client.statement.CertifiedCount;
 import org.tallyway.client.statement.StatementEntry;
 import org.tallyway.client.statement.StatementSink;
-import org.tallyway.client.statement.Verdict;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.genesis.Genesis;

@@ -1,8 +1,5 @@
 package org.tallyway.cli.worker;
 
-import java.io.PrintWriter;
-import org.tallyway.client.statement.JointPassbook;
-import org.tallyway.client.statement.StatementEntry;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
@@ -10,6 +7,7 @@ import java.io.BufferedReader;
 import java.io.Console;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
@@ -30,6 +29,8 @@ import org.tallyway.client.board.Progress;
 import org.tallyway.client.board.json.ProgressJson;
 import org.tallyway.client.statement.ConvictionSource;
 import org.tallyway.client.statement.HistorySource;
+import org.tallyway.client.statement.JointPassbook;
+import org.tallyway.client.statement.StatementEntry;
 import org.tallyway.client.statement.StatementFetcher;
 import org.tallyway.client.statement.StatementSink;
 import org.tallyway.client.statement.StatementWriter;
@@ -118,17 +119,21 @@ public final class StatementCommand extends Subcommand {
     try (var deployment = new Deployment(target);
         Draft jsonFile = saved == null ? null : Draft.replacingOnly(SAVED_BEGINNING, saved);
         Draft csvFile = csv == null ? null : Draft.replacingOnly(CSV_BEGINNING, csv)) {
+      Set<String> mirrors = target.trust().mirrorBankNames();
       var joint = new JointStatement(passbooks.lacksOneOf(target.trust().bankNames()));
       Optional<StatementCsv> table =
           csvFile == null
               ? Optional.empty()
-              : Optional.of(new StatementCsv(csvFile.writer(), genesis));
+              : Optional.of(new StatementCsv(csvFile.writer(), genesis, mirrors));
       boolean lists = !json && search.isEmpty();
       List<StatementSink> shared = new ArrayList<>(search.stream().toList());
       if (passbooks.isSingle()) {
         // It may be too long to keep in memory.
         table.ifPresent(shared::add);
-        shared.addAll(lists ? List.of(new StatementText(out(), genesis)) : List.of());
+        shared.addAll(
+            lists
+                ? List.of(new StatementText(out(), genesis, new SeparateTotals(mirrors)))
+                : List.of());
       } else {
         shared.add(joint);
       }
@@ -180,7 +185,8 @@ public final class StatementCommand extends Subcommand {
       }
     }
     if (lists) {
-      joint.printList(out(), target.trust().genesis());
+      joint.printList(
+          out(), target.trust().genesis(), new SeparateTotals(target.trust().mirrorBankNames()));
     }
     joint.verdict().forEach(words::println);
   }
@@ -322,7 +328,12 @@ public final class StatementCommand extends Subcommand {
     try {
       Optional<PublicPart> part = Optional.ofNullable(receipt).map(Receipt::publicPartOf);
       require(
-          part.stream().allMatch(its -> passbooks.parts().stream().map(Passbook::tag).anyMatch(its.leaf().tag()::equals)),
+          part.stream()
+              .allMatch(
+                  its ->
+                      passbooks.parts().stream()
+                          .map(Passbook::tag)
+                          .anyMatch(its.leaf().tag()::equals)),
           "the receipt is about another account");
       return part;
     } catch (InvalidException unusable) {

@@ -8,6 +8,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
@@ -54,9 +55,16 @@ final class StatementCsv implements StatementSink {
 
   private final CSVPrinter out;
   private final Genesis genesis;
+  private final Set<String> mirrors;
   private final Holds holds = new Holds();
 
   StatementCsv(Writer file, Genesis genesis) throws IOException {
+    this(file, genesis, Set.of());
+  }
+
+  /** What a mirror bank reports is in no column of sums but {@code held}. */
+  StatementCsv(Writer file, Genesis genesis, Set<String> mirrors) throws IOException {
+    this.mirrors = mirrors;
     file.write(SpreadsheetText.BYTE_ORDER_MARK);
     out =
         new CSVPrinter(file, CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.NON_NUMERIC).get());
@@ -90,7 +98,8 @@ final class StatementCsv implements StatementSink {
         entry.lane(),
         entry.leaf().slot(),
         entry.leaf().ordinal(),
-        entry.outcome().code(),
+        entry.outcome().code()
+            + (SeparateTotals.isOutside(entry, mirrors) ? " (" + SeparateTotals.OUTSIDE + ")" : ""),
         entry.returnedMinor() > 0 ? (Object) entry.returnedMinor() : "",
         localDate(entry),
         carriedOut(entry, Kind.PAY),
@@ -136,10 +145,11 @@ final class StatementCsv implements StatementSink {
   }
 
   /** What the bank carried out of that kind, less any part that came back, so a column adds up. */
-  private static Object carriedOut(StatementEntry entry, Kind kind) {
+  private Object carriedOut(StatementEntry entry, Kind kind) {
     return entry
         .decision()
         .filter(its -> its.kind() == kind && entry.outcome() == PaymentOutcome.PAID)
+        .filter(_ -> !SeparateTotals.isOutside(entry, mirrors))
         .flatMap(
             its ->
                 Money.majorUnits(

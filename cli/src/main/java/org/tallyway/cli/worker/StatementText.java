@@ -9,7 +9,8 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.text.Terminal;
 
 /** Prints a statement for a terminal, one entry a line. */
-record StatementText(PrintWriter out, Genesis genesis) implements StatementSink {
+record StatementText(PrintWriter out, Genesis genesis, SeparateTotals totals)
+    implements StatementSink {
   @Override
   public void entry(StatementEntry entry) {
     print(entry, "");
@@ -37,13 +38,14 @@ record StatementText(PrintWriter out, Genesis genesis) implements StatementSink 
                     entry.reference().format(genesis),
                     what,
                     Words.partBack(entry).map(part -> "  (" + part + ")").orElse(""),
-                    Words.isHidden(entry) ? "  (HIDDEN from the count)" : "", ending))
+                    Words.isHidden(entry) ? "  (HIDDEN from the count)" : "",
+                    (totals.add(entry) ? "  (" + SeparateTotals.OUTSIDE + ")" : "") + ending))
             .stripTrailing());
   }
 
   @Override
   public void end(Verdict verdict) {
-    Words.totals(verdict).forEach(out::println);
+    totals.lines(verdict.heldAtMost()).forEach(out::println);
     Words.verdict(verdict).forEach(out::println);
   }
 }

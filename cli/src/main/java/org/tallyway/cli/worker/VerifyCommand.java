@@ -1,12 +1,8 @@
 package org.tallyway.cli.worker;
 
 import java.io.BufferedInputStream;
-import java.io.InputStream;
-import java.util.stream.Stream;
-import org.tallyway.protocol.amendment.Charter;
-import org.tallyway.protocol.statement.Signers;
-import org.tallyway.client.statement.StatementSink;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -16,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
@@ -25,12 +22,15 @@ import org.tallyway.client.saved.ItemVerifier;
 import org.tallyway.client.saved.Verified;
 import org.tallyway.client.statement.StatementEntry;
 import org.tallyway.client.statement.StatementFile;
+import org.tallyway.client.statement.StatementSink;
 import org.tallyway.client.statement.Verdict;
 import org.tallyway.client.statement.Witnesses;
+import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Reference;
+import org.tallyway.protocol.statement.Signers;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.text.Terminal;
 import picocli.CommandLine.Command;
@@ -140,10 +140,11 @@ public final class VerifyCommand extends Subcommand {
 
   private void checkStatement(Path path, long line, Genesis genesis) throws IOException {
     Verdict verdict;
+    var totals = new SeparateTotals(target.trust().mirrorBankNames());
     try {
       Charter charter = target.trust().charter();
       Signers watches = Witnesses.keysIn(target.trust());
-      StatementSink rows = entry -> addRow(entry, genesis);
+      StatementSink rows = entry -> addRow(entry, totals.add(entry), genesis);
       isJoint = isJoint || hasSecondItem(path);
       verdict =
           isJoint
@@ -156,14 +157,12 @@ public final class VerifyCommand extends Subcommand {
       throw wrong;
     }
     List<String> words = new ArrayList<>(Words.verdict(verdict));
-    words.addAll(Words.totals(verdict));
+    words.addAll(totals.lines(verdict.heldAtMost()));
     if (!isJoint || verdict.entries() > 0 || !verdict.complete()) {
       statementVerdict.addAll(words);
     }
     String status = verdict.complete() ? Claim.STATEMENT.code : "incomplete";
-    record(
-        new Result(line, verdict.complete(), status, String.join(" ", words)),
-        Claim.STATEMENT);
+    record(new Result(line, verdict.complete(), status, String.join(" ", words)), Claim.STATEMENT);
   }
 
   /** A joint statement has each of its parts on a line of its own. */
@@ -186,7 +185,7 @@ public final class VerifyCommand extends Subcommand {
     }
   }
 
-  private void addRow(StatementEntry entry, Genesis genesis) throws IOException {
+  private void addRow(StatementEntry entry, boolean isOutside, Genesis genesis) throws IOException {
     if (page != null) {
       page.row(
           entry.reference().format(genesis),
@@ -194,7 +193,8 @@ public final class VerifyCommand extends Subcommand {
               + Words.time(entry.sealedAt())
               + (Words.isHidden(entry) ? ", HIDDEN from the count" : "")
               + "; "
-              + Words.outcome(entry),
+              + Words.outcome(entry)
+              + (isOutside ? ", " + SeparateTotals.OUTSIDE : ""),
           entry.decision().map(Words::decision).orElse("It cannot be read."));
     }
   }

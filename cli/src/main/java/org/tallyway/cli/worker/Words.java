@@ -116,8 +116,7 @@ final class Words {
     } else {
       form = "Complete and verified as of %s: %s. It covers one account at one bank.";
     }
-    return form.formatted(
-        time(verdict.asOf()), entries(verdict.entries()));
+    return form.formatted(time(verdict.asOf()), entries(verdict.entries()));
   }
 
   static String entries(long count) {
@@ -129,7 +128,8 @@ final class Words {
     return totals(verdict.totals(), verdict.heldAtMost());
   }
 
-  static List<String> totals(List<Totals.Row> rows, SortedMap<String, Optional<BigInteger>> heldAtMost) {
+  static List<String> totals(
+      List<Totals.Row> rows, SortedMap<String, Optional<BigInteger>> heldAtMost) {
     Map<PaymentOutcome, List<String>> sums =
         new TreeMap<>(
             Comparator.<PaymentOutcome, Boolean>comparing(its -> its != PaymentOutcome.PAID)

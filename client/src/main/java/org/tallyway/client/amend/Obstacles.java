@@ -9,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.tallyway.protocol.amendment.Change;
 import org.tallyway.protocol.amendment.SignedAmendment;
+import org.tallyway.runtime.config.KnownBank;
 import org.tallyway.runtime.config.Listing;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
@@ -26,7 +27,7 @@ final class Obstacles {
       found.add("Upgrade these nodes first: " + String.join(", ", outdated) + ".");
     }
     if (amendment.change() instanceof Change.AddBank(String bank, String keyCheck)) {
-      found.addAll(toBank(bank, keyCheck, nodes));
+      found.addAll(toBank(bank, new KnownBank(bank, keyCheck).checkOfKey(), nodes));
     } else if (amendment.change() instanceof Change.AddLanes(int lanes)) {
       found.addAll(toLanes(Listing.in(amendment).nodes(), nodes));
       // Another party's watch must not be able to veto the change.

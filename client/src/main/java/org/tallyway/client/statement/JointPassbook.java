@@ -52,7 +52,8 @@ public record JointPassbook(List<Passbook> parts, OptionalInt banks) {
   }
 
   public String format(Genesis genesis) {
-    String joined = parts.stream().map(part -> part.format(genesis)).collect(Collectors.joining("."));
+    String joined =
+        parts.stream().map(part -> part.format(genesis)).collect(Collectors.joining("."));
     return isSingle()
         ? joined
         : "of" + parts.size() + (banks.isPresent() ? ".at" + banks.getAsInt() : "") + "." + joined;

@@ -69,8 +69,8 @@ public final class StatementFile {
   }
 
   /** The same for one line of a joint statement, which has one for each passbook. */
-  public static Verdict verifyLine(String line, Charter charter, Signers watches, StatementSink sink)
-      throws IOException {
+  public static Verdict verifyLine(
+      String line, Charter charter, Signers watches, StatementSink sink) throws IOException {
     return verify(() -> SavedJson.parser(line), charter, watches, sink);
   }
 

@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.tallyway.gateway.pay.World;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.receipt.Reference;
 import org.tallyway.runtime.http.Problem;
 
 /**
@@ -15,6 +16,14 @@ public record AmountCheck(World world, LogKeys keys) {
   /** Gives the objection, if there is one. */
   public CompletableFuture<Optional<Problem>> of(SlotId slot, long paidMinor) {
     return new SealedDecisions(world, keys).read(slot).thenApply(read -> judge(read, paidMinor));
+  }
+
+  /** Empty while it is not sealed, or cannot be read. */
+  public CompletableFuture<Optional<Decision>> decisionOf(String reference) {
+    return Reference.findIn(reference, world.genesis())
+        .map(named -> new SealedDecisions(world, keys).read(new SlotId(named.lane(), named.slot())))
+        .map(reading -> reading.thenApply(SealedDecisions.Read::decision))
+        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
   }
 
   /** Whether an objection is to the amount itself, so that asking again cannot help. */

@@ -1,6 +1,5 @@
 package org.tallyway.log.callers;
 
-import org.tallyway.runtime.store.Act;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +23,7 @@ import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
+import org.tallyway.runtime.store.Act;
 
 /** Makes workers' links. It stores nothing but the order's record, which comes before any link. */
 public final class PassbookRoute {
@@ -141,7 +141,8 @@ public final class PassbookRoute {
             .anyMatch(
                 order ->
                     order.worker().isEmpty() || order.worker().length() > Decision.MAX_ID_BYTES)) {
-      throw Problem.badRequest("Give at least one worker, each with a name of 1 to 128 characters.");
+      throw Problem.badRequest(
+          "Give at least one worker, each with a name of 1 to 128 characters.");
     }
   }
 

@@ -32,7 +32,8 @@ class PassbookMakerTest {
   @Test
   void anIbanIsCoveredAtEveryBankTheRetiredOnesToo() {
     JointPassbook made =
-        maker.make(order(anywhere("de89 3704 0044 0532 0130 00"), at("new", "acct_1"), at("new", IBAN)));
+        maker.make(
+            order(anywhere("de89 3704 0044 0532 0130 00"), at("new", "acct_1"), at("new", IBAN)));
 
     assertThat(made.parts())
         .containsExactly(OLD.passbook(IBAN), NEW.passbook(IBAN), NEW.passbook("acct_1"));
@@ -73,7 +74,8 @@ class PassbookMakerTest {
     var lacking = new PassbookMaker(BANKS, List.of("old", "new", "added"));
 
     assertThatThrownBy(() -> lacking.make(order(anywhere(IBAN))))
-        .isInstanceOfSatisfying(Problem.class, problem -> assertThat(problem.status()).isEqualTo(503));
+        .isInstanceOfSatisfying(
+            Problem.class, problem -> assertThat(problem.status()).isEqualTo(503));
   }
 
   private static PassbookOrder order(PassbookOrder.Account... accounts) {

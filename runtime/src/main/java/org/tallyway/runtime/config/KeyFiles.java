@@ -70,7 +70,7 @@ public final class KeyFiles {
     String fix =
         "Get " + bank.name() + "'s key from the party that made it, over a private channel.";
     Hash secret = read(file, fix);
-    if (!check(secret).equals(bank.keyCheck())) {
+    if (!check(secret).equals(bank.checkOfKey())) {
       throw new ConfigException(file, "it is not the key that trust.json names", fix);
     }
     return new BankKey(secret, accountForm(files, bank.name()));

@@ -48,7 +48,8 @@ public final class OperatorKeys {
       banks.computeIfPresent(
           bank,
           (_, old) ->
-              trust.bank(bank).stream().allMatch(it -> it.keyCheck().equals(KeyFiles.checkOf(old)))
+              trust.bank(bank).stream()
+                      .allMatch(it -> it.checkOfKey().equals(KeyFiles.checkOf(old)))
                   ? old
                   : null);
       Path file = config.files().bankKey(bank);

@@ -257,6 +257,11 @@ public record Trust(
     return banks.stream().map(KnownBank::name).toList();
   }
 
+  /** Those that move no money, and report what an old system did. */
+  public Set<String> mirrorBankNames() {
+    return Set.copyOf(banks.stream().filter(KnownBank::isMirror).map(KnownBank::name).toList());
+  }
+
   /** The banks that the deployment began with. No amendment changes this list. */
   public List<String> foundingBankNames() {
     Set<String> retired = new HashSet<>();

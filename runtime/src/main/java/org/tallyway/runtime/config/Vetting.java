@@ -88,6 +88,9 @@ public final class Vetting {
 
   /** A retired bank may open again, but with its old key, from which its passbooks come. */
   private static void checkNewBank(Trust trust, KnownBank bank) {
+    require(
+        !bank.isMirror() || KnownBank.hasMirrorsName(bank.name()),
+        "a mirror bank's name must begin with mirror-");
     require(!trust.openBankNames().contains(bank.name()), bank.name() + " is a bank already");
     require(
         trust.bank(bank.name()).orElse(bank).equals(bank),

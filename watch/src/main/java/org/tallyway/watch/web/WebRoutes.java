@@ -34,7 +34,8 @@ import org.tallyway.runtime.json.JsonException;
 public final class WebRoutes {
   private static final Duration HEALTH_PERIOD = Duration.ofSeconds(2);
   private static final Pattern ESCAPE = Pattern.compile("%(25)*+\\p{XDigit}{2}");
-  private static final Pattern MANGLED_LINK = Pattern.compile("(index\\.html?)?((of[0-9]+\\.(at[0-9]+\\.)?)?twp1.*)?");
+  private static final Pattern MANGLED_LINK =
+      Pattern.compile("(index\\.html?)?((of[0-9]+\\.(at[0-9]+\\.)?)?twp1.*)?");
 
   private static final String NO_PAGE =
       """
@@ -146,7 +147,7 @@ public final class WebRoutes {
                 item.writeStartObject();
                 item.writeStringField("name", party.getKey());
                 item.writeBooleanField("answers", party.getValue() != Health.DOWN);
- item.writeBooleanField("ready", party.getValue().compareTo(Health.FOLLOWING) >= 0);
+                item.writeBooleanField("ready", party.getValue().compareTo(Health.FOLLOWING) >= 0);
                 item.writeBooleanField("leader", party.getValue() == Health.LEADING);
                 item.writeEndObject();
               });

@@ -44,7 +44,10 @@ import org.tallyway.spend.PayerRule;
 public final class KeyedBank implements Bank, Resends {
   private static final Word NO_TURN = new Word.NotTaken("was given no turn", true);
   private static final String LOOKING_UP = "look transfers up";
-  private static final Attempt NOBODYS = new Attempt("TW-PROBE", 0);
+
+  /** What a probe looks up. */
+  public static final Attempt NOBODYS = new Attempt("TW-PROBE", 0);
+
   private static final Duration BETWEEN_CHECKS_OF_RIGHTS = Duration.ofMinutes(1);
   private static final Duration WAIT_FOR_BOARD = Duration.ofMinutes(1);
 

@@ -1,0 +1,43 @@
+package org.tallyway.cli.worker;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.tallyway.client.statement.StatementEntry;
+import org.tallyway.client.statement.Totals;
+
+/** A statement's totals, with those of mirror banks apart: no bank has confirmed them. */
+final class SeparateTotals {
+  static final String OUTSIDE = "outside Tallyway, on the platform's word";
+
+  private final Set<String> mirrors;
+  private final Totals real = new Totals();
+  private final Totals outside = new Totals();
+
+  SeparateTotals(Set<String> mirrors) {
+    this.mirrors = mirrors;
+  }
+
+  static boolean isOutside(StatementEntry entry, Set<String> mirrors) {
+    return entry.decision().filter(decision -> mirrors.contains(decision.bank())).isPresent();
+  }
+
+  /** Says whether the entry is of a mirror bank. */
+  boolean add(StatementEntry entry) {
+    boolean isOutside = isOutside(entry, mirrors);
+    (isOutside ? outside : real).add(entry);
+    return isOutside;
+  }
+
+  List<String> lines(SortedMap<String, Optional<BigInteger>> heldAtMost) {
+    List<String> lines = new ArrayList<>(Words.totals(real.rows(), new TreeMap<>()));
+    Words.totals(outside.rows(), new TreeMap<>())
+        .forEach(line -> lines.add("Apart from that, " + OUTSIDE + ". " + line));
+    Words.stillHeld(heldAtMost).forEach(lines::add);
+    return lines;
+  }
+}

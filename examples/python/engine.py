@@ -39,13 +39,14 @@ def pay_out(trust: Json, decisions: list[Json]) -> list[Json]:
     urls, tls, headers = log_of(trust)
     results: list[Json] = [{"status": "unknown"} for _ in decisions]
     deadline = time.monotonic() + PATIENCE_SECONDS
+    timeout = 10
 
     for url in itertools.cycle(urls):
         todo = [i for i, result in enumerate(results) if result["status"] in UNFINISHED]
         body = json.dumps({"decisions": [decisions[i] for i in todo], "wait_ms": WAIT_MS}).encode()
         try:
             request = urllib.request.Request(url + "/v1/payouts", body, headers)
-            with urllib.request.urlopen(request, timeout=10, context=tls) as reply:
+            with urllib.request.urlopen(request, timeout=timeout, context=tls) as reply:
                 for i, result in zip(todo, json.load(reply)["results"], strict=True):
                     results[i] = result
         except urllib.error.HTTPError as problem:
@@ -53,6 +54,7 @@ def pay_out(trust: Json, decisions: list[Json]) -> list[Json]:
                 sys.exit(json.load(problem)["detail"])
         except (OSError, http.client.HTTPException) as lost:
             print(f"{url}: {lost}", file=sys.stderr)
+            timeout = min(2 * timeout, 30)
         waits = [r.get("retry_after_ms", 0) / 1000 for r in results if r["status"] in UNFINISHED]
         if not waits or time.monotonic() > deadline:
             break

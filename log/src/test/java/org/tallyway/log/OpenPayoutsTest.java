@@ -66,6 +66,34 @@ class OpenPayoutsTest {
   }
 
   @Test
+  void repeatsOfOpenPayoutsMakeNoCommandNoReadAndNoCall() {
+    List<Decision> open = RigEngine.decisions(Rig.BANK, 100);
+    rig.gateway.script = _ -> putOff(PaymentResult.Delay.LEDGER_UNREACHABLE, 2000);
+    start(0, open, Urgency.INSTANT);
+    rig.run(0.1);
+    rig.gateway.script = _ -> Optional.empty();
+    List<String> work = new ArrayList<>();
+    rig.commands =
+        command -> {
+          work.add("command");
+          return command;
+        };
+    RigNode leader = rig.node(0);
+    Stream.of(leader.files, leader.prints).forEach(disk -> disk.onRead(() -> work.add("read")));
+    Stream.of(leader.ids, leader.archiveIndex).forEach(db -> db.onRead(() -> work.add("look-up")));
+
+    for (int i = 0; i < open.size(); i++) {
+      start(i % 3, List.of(open.get(i)), Urgency.INSTANT);
+    }
+    rig.run(0.05);
+
+    assertThat(work).isEmpty();
+    assertThat(rig.gateway.presented + rig.gateway.askedAbout).isEqualTo(open.size());
+    rig.run(2);
+    assertThat(outcomes()).hasSize(2 * open.size()).containsOnly(PaymentOutcome.PAID);
+  }
+
+  @Test
   void cashOutsThatLeaveTheDoorUnclaimedEarnAFileNoRoom() {
     rig.gateway.takesNoPayments = true;
     for (int i = 0; i < 700; i++) {

@@ -20,7 +20,7 @@ public final class MemoryDirectory implements Directory {
 
   private Runnable reads = () -> {};
 
-  void onRead(Runnable listener) {
+  public void onRead(Runnable listener) {
     reads = listener;
   }
 

@@ -26,7 +26,7 @@ public final class MemoryKeyValue implements KeyValue {
 
   private Runnable reads = () -> {};
 
-  void onRead(Runnable listener) {
+  public void onRead(Runnable listener) {
     reads = listener;
   }
 

@@ -220,6 +220,20 @@ class SenderTest {
   }
 
   @Test
+  void aGatewayThatSettlesNothingIsLeftThoughItAnswersAndSaysThatItIsReady() {
+    serve(A, () -> answer(new Problem(429, "overloaded", "Too many.").response()));
+    serve(B, () -> results(PAID));
+    Sender sender = sender(A, B);
+
+    for (int i = 0; i < 4; i++) {
+      assertThat(pay(sender, "receipt")).containsExactly(new Outcome.Answered<>(PAID));
+    }
+
+    assertThat(http.posts()).anyMatch(request -> request.server().equals(A));
+    assertThat(Duration.ofNanos(clock.nanoTime())).isLessThan(Duration.ofSeconds(5));
+  }
+
+  @Test
   void aGatewayThatFallsBehindLosesItsTurns() {
     serve(A, () -> SILENCE);
     serve(B, () -> results(PAID));

@@ -16,13 +16,6 @@ public record Change(long slot, PaymentOutcome outcome, Remarks remarks) {
     this(slot, outcome, Remarks.NONE);
   }
 
-  /**
-   * The ledger's news that a payment was executed, with no word on what came back. It is no event.
-   */
-  public static Change executionOf(long slot) {
-    return new Change(slot, PaymentOutcome.UNKNOWN);
-  }
-
   Change with(Optional<WaitReason> reason) {
     return new Change(slot, outcome, remarks.with(reason));
   }

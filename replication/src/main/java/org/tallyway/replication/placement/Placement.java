@@ -194,6 +194,13 @@ public final class Placement {
     distance.measured(latencyProbes.trips());
     ownWork.review(now, leading);
     starvation.measure(now, leading);
+    if (!log.blank()) {
+      // Followers relay and may soon lead, so they need it too.
+      Duration toQuorum = Duration.ofNanos(survey().leastCommit(self));
+      if (toQuorum.compareTo(LatencyProbes.UNREACHABLE) < 0) {
+        quorumDistance = toQuorum;
+      }
+    }
     if (!leading) {
       fitAt.clear();
       prospects = List.of();
@@ -207,8 +214,6 @@ public final class Placement {
       return Optional.empty();
     }
     Survey survey = survey();
-    Duration toQuorum = Duration.ofNanos(survey.leastCommit(self));
-    quorumDistance = toQuorum.compareTo(LatencyProbes.UNREACHABLE) < 0 ? toQuorum : Duration.ZERO;
     callers.review(survey);
     successors.forEach(voter -> fitAt.put(voter, now));
     fitAt.values().removeIf(at -> now - at > STILL_FIT_NANOS);

@@ -1,8 +1,11 @@
 package org.tallyway.runtime.http;
 
 import java.time.Duration;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How many bytes of one priority's requests a server takes in before it has {@linkplain
@@ -22,11 +25,16 @@ final class InFlightLimit {
   private static final double MOST_SHRINKING = 0.5;
   private static final double MOST_GROWTH = 2;
 
+  /** How long instant requests may wait for each other, in one site. */
+  static final Duration NEAR_QUEUE = Duration.ofMillis(100);
+
   /**
-   * How long requests may wait for each other. It is longer than a payout's way to its claim across
-   * sites, so a new leader has nothing to learn, and its backlog makes large, cheap rounds.
+   * Across sites they may stay far longer than a payout's way to its claim, so a new leader has
+   * nothing to learn, and its backlog makes large, cheap rounds.
    */
-  static final long QUEUE_NANOS = Duration.ofMillis(400).toNanos();
+  private static final int ROUND_TRIPS_IN_QUEUE = 10;
+
+  private static final Duration BULK_QUEUE = Duration.ofMillis(400);
 
   /** However many connections there are, each can send something. */
   private static final int LEAST_SHARE_BYTES = 4 << 10;
@@ -46,9 +54,11 @@ final class InFlightLimit {
   private final LongAdder unqueuedNanos = new LongAdder();
   private volatile long changedAt;
   private volatile long limitBytes;
+  private volatile long queueNanos;
   private volatile long targetNanos;
   private volatile long reviewedAt;
   private volatile boolean late;
+  private volatile @Nullable Shrinking shrinking;
 
   /** The part of a stay that no limit can shorten, such as slow disks or a distant quorum. */
   private long unavoidableNanos;
@@ -59,22 +69,37 @@ final class InFlightLimit {
   /** It doubles while the same is learned, since each time costs some throughput. */
   private long relearnAfterNanos = SOONEST_RELEARNING_NANOS;
 
-  private InFlightLimit(long leastBytes, long firstBytes, long mostBytes, long now) {
+  private InFlightLimit(
+      long leastBytes, long firstBytes, long mostBytes, Duration queue, long now) {
     this.leastBytes = leastBytes;
     this.mostBytes = mostBytes;
     limitBytes = firstBytes;
-    targetNanos = QUEUE_NANOS;
+    queueNanos = queue.toNanos();
+    targetNanos = queueNanos;
     reviewedAt = now;
     unqueuedAt = now;
   }
 
   /** The most is about 20,000 payouts, which is what a lane's door holds. */
   static InFlightLimit forInstant(long now) {
-    return new InFlightLimit(32 << 10, 128 << 10, 4 << 20, now);
+    return new InFlightLimit(32 << 10, 128 << 10, 4 << 20, NEAR_QUEUE, now);
   }
 
   static InFlightLimit forBulk(long now) {
-    return new InFlightLimit(1 << 20, 4 << 20, 8 << 20, now);
+    return new InFlightLimit(1 << 20, 4 << 20, 8 << 20, BULK_QUEUE, now);
+  }
+
+  /** Takes the round trip to the node's quorum. */
+  void noteDistance(Duration roundTrip) {
+    long nanos = NEAR_QUEUE.toNanos() + ROUND_TRIPS_IN_QUEUE * roundTrip.toNanos();
+    if (nanos != queueNanos) {
+      aimAt(nanos);
+    }
+  }
+
+  private synchronized void aimAt(long nanos) {
+    queueNanos = nanos;
+    targetNanos = unavoidableNanos + Math.max(nanos, unavoidableNanos);
   }
 
   void countConnections(int more) {
@@ -112,6 +137,10 @@ final class InFlightLimit {
       unqueued.increment();
       unqueuedNanos.add(now - enteredAt);
     }
+    Shrinking spell = shrinking;
+    if (spell != null) {
+      spell.left(enteredAt, now);
+    }
     if (isReviewDue(now)) {
       review(now);
     }
@@ -126,19 +155,20 @@ final class InFlightLimit {
     if (!isReviewDue(now)) {
       return;
     }
+    long spanNanos = now - reviewedAt;
     long byteMicros = passedByteMicros.sumThenReset();
     long passed = passedBytes.sumThenReset();
     long stayNanos = 1000 * (1 + byteMicros / Math.max(1, passed));
     // The first to leave a queue that is building have hardly stayed. Over a long path, what is on
     // its way would look the same.
-    boolean longPath = unavoidableNanos > QUEUE_NANOS;
-    boolean queueBuilds =
-        !longPath && heldBytes.sum() > (double) passed * targetNanos / (now - reviewedAt);
-    long meanBytes = byteMicros / ((now - reviewedAt) / 1000);
+    boolean longPath = unavoidableNanos > queueNanos;
+    boolean queueBuilds = !longPath && heldBytes.sum() > (double) passed * targetNanos / spanNanos;
+    long meanBytes = byteMicros / (spanNanos / 1000);
     reviewedAt = now;
 
     learnUnavoidable(stayNanos, now);
-    targetNanos = unavoidableNanos + Math.max(QUEUE_NANOS, unavoidableNanos);
+    aimAt(queueNanos);
+    long regainedBytes = judgeShrinking(stayNanos, passed, spanNanos, now);
     late = stayNanos > targetNanos;
 
     double ratio = (double) targetNanos / stayNanos;
@@ -154,20 +184,39 @@ final class InFlightLimit {
     // Only a long path needs quick growth, since each step takes that long to show.
     double beyondUse = longPath ? MOST_GROWTH : 1.25;
     double useful = Math.max((double) limitBytes, beyondUse * meanBytes * ratio);
-    long next = Math.clamp((long) Math.min(wanted, useful), leastBytes, mostBytes);
+    long next =
+        Math.clamp(Math.max((long) Math.min(wanted, useful), regainedBytes), leastBytes, mostBytes);
     if (next != limitBytes) {
       changedAt = now;
       limitBytes = next;
     }
   }
 
+  /** Gives the limit to go back to, if lowering it has proved to be no use, and otherwise 0. */
+  private long judgeShrinking(long stayNanos, long passed, long spanNanos, long now) {
+    if (stayNanos <= targetNanos) {
+      shrinking = null;
+      return 0;
+    }
+    Shrinking spell = Objects.requireNonNullElseGet(shrinking, Shrinking::new);
+    OptionalLong path = spell.reviewed(heldBytes.sum(), passed, spanNanos, now);
+    shrinking = path.isPresent() ? null : spell;
+    if (path.isEmpty()) {
+      return 0;
+    }
+    unavoidableNanos = path.getAsLong();
+    unqueuedAt = now;
+    aimAt(queueNanos);
+    return (long) (MOST_GROWTH * spell.mostHeldBytes());
+  }
+
   private void learnUnavoidable(long stayNanos, long now) {
     long unqueuedStay = unqueuedNanos.sumThenReset() / Math.max(1, unqueued.sumThenReset());
     unavoidableNanos = unqueuedStay > 0 ? unqueuedStay : Math.min(unavoidableNanos, stayNanos);
-    if (stayNanos < QUEUE_NANOS) {
+    if (stayNanos < queueNanos) {
       relearnAfterNanos = SOONEST_RELEARNING_NANOS;
     }
-    if (unavoidableNanos <= QUEUE_NANOS / 4 || stayNanos < unavoidableNanos * 3 / 2) {
+    if (unavoidableNanos <= queueNanos / 4 || stayNanos < unavoidableNanos * 3 / 2) {
       unqueuedAt = now;
     } else if (now - unqueuedAt > Math.max(relearnAfterNanos, 2 * targetNanos)) {
       unavoidableNanos = 0;

@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.InetAddress;
 import java.net.URLDecoder;
 import java.nio.charset.CharacterCodingException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -375,6 +376,11 @@ final class ServerExchange implements Exchange {
   private @Nullable String firstHeader(CharSequence name) {
     CharSequence line = turn.firstHeader(name);
     return line == null ? null : line.toString();
+  }
+
+  @Override
+  public void noteDistance(Duration roundTrip) {
+    serverLimits.inFlight(true).noteDistance(roundTrip);
   }
 
   @Override

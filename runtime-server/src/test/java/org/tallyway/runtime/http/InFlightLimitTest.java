@@ -2,6 +2,7 @@ package org.tallyway.runtime.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class InFlightLimitTest {
   private static final int BYTES = 200;
   private static final long NANOS_IN_MILLI = 1_000_000;
-  private static final long LONGEST_STAY_MS = 1000;
+  private static final Duration BETWEEN_SITES = Duration.ofMillis(30);
 
   private record Payout(long enteredMs, long dueMs) {}
 
@@ -32,7 +33,7 @@ class InFlightLimitTest {
     Span flooded = run(3 * capacity, capacity, pathMs, 120);
 
     assertThat(flooded.perSecond()).isGreaterThan(0.95 * capacity);
-    assertThat(flooded.longestStayMs()).isLessThan(LONGEST_STAY_MS);
+    assertThat(flooded.longestStayMs()).isLessThan(200);
   }
 
   /** A cold lane is a slow one that grows quick. */
@@ -46,7 +47,7 @@ class InFlightLimitTest {
     Span warm = run(300_000, 100_000, 10, 5);
 
     assertThat(warm.perSecond()).isGreaterThan(95_000);
-    assertThat(warm.longestStayMs()).isLessThan(LONGEST_STAY_MS);
+    assertThat(warm.longestStayMs()).isLessThan(200);
   }
 
   @Test
@@ -56,27 +57,51 @@ class InFlightLimitTest {
     }
     run(300_000, 3000, 10, 4);
 
-    assertThat(run(300_000, 3000, 10, 5).longestStayMs()).isLessThan(LONGEST_STAY_MS);
+    assertThat(run(300_000, 3000, 10, 5).longestStayMs()).isLessThan(250);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3000, 65", "20000, 65", "20000, 130"})
+  void aFloodedLaneAcrossSitesDoesTheSameWithinASecond(int capacity, int pathMs) {
+    limit.noteDistance(BETWEEN_SITES);
+    run(3 * capacity, capacity, pathMs, 2);
+
+    Span flooded = run(3 * capacity, capacity, pathMs, 120);
+
+    assertThat(flooded.perSecond()).isGreaterThan(0.95 * capacity);
+    assertThat(flooded.longestStayMs()).isLessThan(1000);
   }
 
   @Test
   void aNewLeaderFarFromItsLedgerTakesTheDesignLoadAtOnce() {
+    limit.noteDistance(BETWEEN_SITES);
     assertThat(run(60_000, 30_000, 130, 2).perSecond()).isGreaterThan(20_000);
   }
 
   @Test
   void aPauseDoesNotShutIt() {
+    limit.noteDistance(BETWEEN_SITES);
     run(20_000, 40_000, 130, 10);
     run(20_000, 0, 130, 5);
 
     assertThat(run(60_000, 40_000, 130, 2).perSecond()).isGreaterThan(30_000);
   }
 
+  /** As when a site is cut off with its watch, and grants must wait for the board. */
+  @ParameterizedTest
+  @CsvSource({"30, 200, 500", "30, 200, 700", "0, 20, 200"})
+  void aPathThatGrowsLongerCostsLittleThroughput(int distanceMs, int pathMs, int longerMs) {
+    limit.noteDistance(Duration.ofMillis(distanceMs));
+    run(6000, 40_000, pathMs, 10);
+
+    assertThat(run(6000, 40_000, longerMs, 10).perSecond()).isGreaterThan(4800);
+  }
+
   @Test
   void aLongCalmEarnsNoRoomForALongQueue() {
     run(6000, 20_000, 10, 60);
 
-    assertThat(run(60_000, 20_000, 10, 5).longestStayMs()).isLessThan(LONGEST_STAY_MS);
+    assertThat(run(60_000, 20_000, 10, 5).longestStayMs()).isLessThan(250);
   }
 
   @ParameterizedTest
@@ -93,7 +118,7 @@ class InFlightLimitTest {
     run(60_000, 20_000, 1000, 30);
     run(60_000, 20_000, 10, 40);
 
-    assertThat(run(60_000, 20_000, 10, 10).longestStayMs()).isLessThan(LONGEST_STAY_MS);
+    assertThat(run(60_000, 20_000, 10, 10).longestStayMs()).isLessThan(250);
   }
 
   /** What the limit does not let in is shed by its sender. */

@@ -116,7 +116,7 @@ class PushBackTest {
   void requestsThatLaterOnesOvertakeDoNotClogTheWindow() throws InterruptedException {
     flood(http2, 1, LONG);
     Exchange stuck = arrived.take();
-    Thread.sleep(Duration.ofNanos(2 * InFlightLimit.QUEUE_NANOS));
+    Thread.sleep(InFlightLimit.NEAR_QUEUE.multipliedBy(2));
     assertThat(metrics.scrape()).contains("tallyway_http_instant_bytes 1024\n");
 
     flood(http2, 1, LONG);
@@ -148,7 +148,7 @@ class PushBackTest {
     while (held.size() < 200) {
       held.add(arrived.take());
     }
-    Thread.sleep(Duration.ofNanos(2 * InFlightLimit.QUEUE_NANOS));
+    Thread.sleep(InFlightLimit.NEAR_QUEUE.multipliedBy(2));
     held.removeFirst().respond(DONE);
     CompletableFuture.runAsync(() -> {}, held.getFirst().loop()).join();
 

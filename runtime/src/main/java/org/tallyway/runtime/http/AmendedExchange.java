@@ -1,5 +1,6 @@
 package org.tallyway.runtime.http;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,11 @@ record AmendedExchange(Exchange inner, UnaryOperator<Response> amendment) implem
   @Override
   public boolean isAbandoned() {
     return inner.isAbandoned();
+  }
+
+  @Override
+  public void noteDistance(Duration roundTrip) {
+    inner.noteDistance(roundTrip);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.tallyway.runtime.http;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -56,6 +57,9 @@ public interface Exchange {
    * has no window, or evades it, gets the 429 that this throws. Call it in the handler.
    */
   default void pushBack(boolean instant) {}
+
+  /** Says how far away this node's quorum is, since requests then rightly stay longer. */
+  default void noteDistance(Duration roundTrip) {}
 
   /**
    * The request now waits only for others, such as a bank. An answer says the same. Its headers may

@@ -2,6 +2,7 @@ package org.tallyway.simulator.load;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.payout.Priority;
@@ -17,11 +18,14 @@ import org.tallyway.simulator.Dice;
 
 /**
  * An engine that knows only the guide's rule: on {@code retry}, {@code unknown}, an error or no
- * answer, it sends the same decision again, to the next log node. It speaks HTTP/2, in order.
+ * answer, it sends the same decision again, to the next log node, and after no answer it waits
+ * twice as long. It speaks HTTP/2, in order.
  */
 record PlainPayer(HttpClient http, List<Node> logs, Dice dice, Payouts payouts) implements Payer {
   /** It is the least stall that this engine sees when a node falls silent. */
   static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Duration LONGEST_TIMEOUT = Duration.ofSeconds(30);
 
   static final Duration LONGEST_PAUSE = Duration.ofMillis(300);
 
@@ -29,10 +33,10 @@ record PlainPayer(HttpClient http, List<Node> logs, Dice dice, Payouts payouts) 
 
   @Override
   public void pay(List<Decision> decisions, Priority priority, Runnable taken) {
-    sendTo(dice.oneOf(logs), decisions, taken);
+    sendTo(dice.oneOf(logs), decisions, TIMEOUT, taken);
   }
 
-  private void sendTo(Node node, List<Decision> decisions, Runnable taken) {
+  private void sendTo(Node node, List<Decision> decisions, Duration timeout, Runnable taken) {
     byte[] body =
         Json.object(
             out -> {
@@ -40,7 +44,7 @@ record PlainPayer(HttpClient http, List<Node> logs, Dice dice, Payouts payouts) 
               Json.writeList(out, "decisions", decisions, DecisionJson::write);
             });
     http.send(
-        Request.post(node.url(), "/v1/payouts", body, TIMEOUT).withToken(""),
+        Request.post(node.url(), "/v1/payouts", body, timeout).withToken(""),
         result -> {
           List<Decision> again =
               result instanceof HttpResult.Answered(Response response) && response.status() == 200
@@ -50,9 +54,14 @@ record PlainPayer(HttpClient http, List<Node> logs, Dice dice, Payouts payouts) 
             taken.run();
           } else {
             Node next = logs.get((logs.indexOf(node) + 1) % logs.size());
+            Duration nextTimeout =
+                result instanceof HttpResult.Answered
+                    ? timeout
+                    : Collections.min(List.of(timeout.multipliedBy(2), LONGEST_TIMEOUT));
             http.loop()
                 .schedule(
-                    dice.millis(100, LONGEST_PAUSE.toMillis()), () -> sendTo(next, again, taken));
+                    dice.millis(100, LONGEST_PAUSE.toMillis()),
+                    () -> sendTo(next, again, nextTimeout, taken));
           }
         });
   }

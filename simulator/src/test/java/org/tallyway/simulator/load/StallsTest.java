@@ -1,7 +1,6 @@
 package org.tallyway.simulator.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
@@ -10,7 +9,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 /** What one fault may cost a lane that carries about 8,000 cash-outs a second when it is calm. */
@@ -96,10 +94,9 @@ class StallsTest {
     assertPlainEngineIsPrompt(Upset.FROZEN_LEADER);
   }
 
-  /** Expected to fail: its requests run out of time in its own queue, and each is sent again. */
   @Test
   void anEngineWithoutTheLibraryWaitsLittleLongerThanAnOutageLasts() {
-    stillFails(() -> assertPlainEngineIsPrompt(Upset.OUTAGE));
+    assertPlainEngineIsPrompt(Upset.OUTAGE);
   }
 
   /** It cannot know of a fault before its own time limit, and then pauses. */
@@ -122,9 +119,5 @@ class StallsTest {
   static Duration limit(Upset upset, double shareOfCapacity) {
     long repeatsNanos = (long) (LoadRun.BANK_TIME.toNanos() * shareOfCapacity * MOST_WORK);
     return upset.floor.plusNanos(repeatsNanos).plus(MARGIN);
-  }
-
-  static void stillFails(ThrowingCallable rightResult) {
-    assertThatThrownBy(rightResult).isInstanceOf(AssertionError.class);
   }
 }

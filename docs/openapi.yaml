@@ -33,6 +33,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Priority"
         - $ref: "#/components/parameters/RoundTrips"
+        - $ref: "#/components/parameters/Backlog"
       requestBody:
         required: true
         content:
@@ -363,6 +364,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Priority"
         - $ref: "#/components/parameters/RoundTrips"
+        - $ref: "#/components/parameters/Backlog"
       requestBody:
         required: true
         content:
@@ -1914,6 +1916,7 @@ components:
     BatchName: {name: batch, in: path, required: true, schema: {type: string}, example: week-01}
     AfterChange: {name: after, in: query, description: "The last answer's `next`. Leave it out to start at the beginning.", schema: {type: string}}
     Priority: {name: Tallyway-Priority, in: header, schema: {enum: [instant, bulk]}, description: "By default, a list of over 100 is bulk."}
+    Backlog: {name: Tallyway-Backlog, in: header, schema: {type: string}, description: "Send it, with any value, while your cash-outs queue for the log. Files then give way to them."}
     RoundTrips: {name: Tallyway-Round-Trips, in: header, schema: {type: string}, description: "The caller's round trip to each log node in milliseconds, as log-0-a=0,log-0-b=30. It helps a lane to choose its leader."}
     Processes: {name: processes, in: query, schema: {type: integer, default: 1}, description: "How many of this watch's processes the caller follows. If that is all of them, each gives only the lanes that it holds."}
     Stale: {name: stale, in: query, schema: {enum: [0, 1]}, description: "1 takes a page of any age. Its certificate gives the age."}

@@ -45,7 +45,7 @@ final class Attempt<T, R> {
     items.addAll(more);
   }
 
-  void send(Server server) {
+  void send(Server server, boolean fromBacklog) {
     var values = new ArrayList<T>(items.size());
     items.forEach(item -> values.add(requireNonNull(item).value));
     var reading = new Reading(server);
@@ -57,6 +57,9 @@ final class Attempt<T, R> {
       reading.refused(Problem.badRequest("The call cannot be made: " + unfit));
       reading.finish();
       return;
+    }
+    if (fromBacklog) {
+      request = request.withHeader(Request.BACKLOG_HEADER, "1");
     }
     server.send(ListAnswer.streamed(request), route::anyUp, reading::part, reading::ended);
   }

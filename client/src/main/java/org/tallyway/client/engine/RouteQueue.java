@@ -31,6 +31,9 @@ final class RouteQueue {
   /** After a pause, one request leaves, and then twice as many at each step. */
   private static final Duration RAMP_STEP = Duration.ofMillis(25);
 
+  /** Cash-outs that have not all left for this long are a backlog, to which files must give way. */
+  private static final long BACKLOG_NANOS = Duration.ofMillis(100).toNanos();
+
   private static final int UNLIMITED = Integer.MAX_VALUE;
 
   /** Items of one call that travel together. */
@@ -56,6 +59,7 @@ final class RouteQueue {
   private int items;
   private long serial;
   private long firstExpiry;
+  private long lastEmptyAt;
   private boolean waking;
   private boolean reviewing;
   private boolean pushedBack;
@@ -86,6 +90,9 @@ final class RouteQueue {
   }
 
   <T, R> void add(Delivery<T, R> delivery, List<Delivery.Item<T, R>> more, long expiresAt) {
+    if (parts.isEmpty()) {
+      lastEmptyAt = loop.nanoTime();
+    }
     if (parts.isEmpty() || expiresAt - firstExpiry < 0) {
       firstExpiry = expiresAt;
     }
@@ -158,7 +165,9 @@ final class RouteQueue {
         return;
       }
       burstLeft -= burst == UNLIMITED ? 0 : 1;
-      takeOldest().forEach(attempt -> attempt.send(server));
+      boolean backlog =
+          priority == Priority.INSTANT && loop.nanoTime() - lastEmptyAt >= BACKLOG_NANOS;
+      takeOldest().forEach(attempt -> attempt.send(server, backlog));
     }
     emptied.run();
   }

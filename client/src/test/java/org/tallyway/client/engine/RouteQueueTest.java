@@ -50,6 +50,7 @@ class RouteQueueTest {
   private final SimulatedClock clock = new SimulatedClock();
   private final SimulatedLoop loop = clock.newLoop();
   private final List<Arrived> arrived = new ArrayList<>();
+  private final List<Boolean> fromBacklog = new ArrayList<>();
   private final Set<Runnable> awaitingRoom = new HashSet<>();
   private final Sender sender;
   private String leader = "a";
@@ -66,6 +67,19 @@ class RouteQueueTest {
             new Connections(),
             new ScriptedHttp(loop, this::health),
             new Random(1));
+  }
+
+  @Test
+  void onlyCashOutsFromAQueueThatHasLastedSayThatThereIsABacklog() {
+    for (int waitMillis : new int[] {20, 150, 20}) {
+      room = 0;
+      cashOut("after-" + arrived.size(), LONG);
+      runFor(waitMillis);
+      makeRoom(1);
+      arrived.getLast().answer(arrived.getLast().issued());
+    }
+
+    assertThat(fromBacklog).containsExactly(false, true, false);
   }
 
   @Test
@@ -217,6 +231,7 @@ class RouteQueueTest {
     @Override
     public void send(Request request, Consumer<HttpResult> done) {
       room--;
+      fromBacklog.add(request.headers().containsKey(Request.BACKLOG_HEADER));
       List<String> ids = Json.parse(request.body()).list("decisions", each -> each.text("id"));
       arrived.add(new Arrived(request.server().getHost(), ids, done));
     }

@@ -53,6 +53,9 @@ final class FileRoom {
   /** Cash-outs that are this many times as late have a backlog, and want all of the lane. */
   private static final int LATENESS_OF_BACKLOG = 3;
 
+  /** Cash-outs also have a backlog if most that came in this long had queued at their callers. */
+  private static final long ARRIVALS_SPAN_NANOS = Duration.ofMillis(200).toNanos();
+
   private static final long INSTANT_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long SHORTEST_MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -65,6 +68,12 @@ final class FileRoom {
   private volatile int recovered = 1;
 
   private boolean backlog;
+  private boolean backlogOutside;
+  private long arrivalsSince;
+
+  /** The rows that have been held back since then, less those that have not. */
+  private long heldBackMajority;
+
   private boolean late;
   private long lateSince;
   private long cutAt;
@@ -92,6 +101,7 @@ final class FileRoom {
     this.nanoTime = nanoTime;
     this.quorumDistance = quorumDistance;
     cutAt = nanoTime.getAsLong();
+    arrivalsSince = cutAt;
     lastInstantAt = cutAt - INSTANT_MEMORY_NANOS;
   }
 
@@ -101,6 +111,23 @@ final class FileRoom {
       recovered = 1;
     }
     lastInstantAt = nanoTime.getAsLong();
+  }
+
+  /** The wait inside is bounded by pushing back, so it does not show a queue before the door. */
+  synchronized void noteArrivals(int rows, boolean heldBack) {
+    long now = nanoTime.getAsLong();
+    heldBackMajority += heldBack ? rows : -rows;
+    if (now - arrivalsSince >= ARRIVALS_SPAN_NANOS) {
+      boolean had = backlogOutside;
+      backlogOutside = heldBackMajority > 0;
+      arrivalsSince = now;
+      heldBackMajority = 0;
+      recovered = backlogOutside ? 1 : recovered;
+      if (backlogOutside && !had) {
+        // Or the file would come back to the room that made the backlog.
+        cut(now, 0, PARTS_IN_CUT_FOR_LONG_WAIT, false);
+      }
+    }
   }
 
   boolean isBesideCashOuts() {
@@ -121,7 +148,7 @@ final class FileRoom {
 
   /** These rows of a file have left the door. */
   synchronized void noteLeft(int rows) {
-    if (!backlog || !isBesideCashOuts()) {
+    if (!(backlog || backlogOutside) || !isBesideCashOuts()) {
       recovered = Math.min(recovered + rows, most());
     }
   }

@@ -55,11 +55,13 @@ public final class Front {
       OpenPayouts open) {}
 
   private final PayoutWorld world;
+  private final FileRoom fileRoom;
   private final ResultCounts counted;
   private final OpenBatches singles;
 
   Front(PayoutWorld world, Parts parts, Lower lower, FileRoom fileRoom, Metrics metrics) {
     this.world = world;
+    this.fileRoom = fileRoom;
     Lane lane = lower.barring().lane();
     Loop replicaLoop = lower.barring().replicaLoop();
     OpenPayouts open = lower.open();
@@ -142,6 +144,11 @@ public final class Front {
     singles.take(
         new Call(loop, Call.Step.PAY, origin, urgency, wantsReceipts, deadline, decisions, sink),
         wait);
+  }
+
+  /** Takes whether so many cash-outs have queued at their caller. Any thread. */
+  public void noteCashOuts(int rows, boolean heldBack) {
+    fileRoom.noteArrivals(rows, heldBack);
   }
 
   /** Whether any caller has had a receipt from this node. Any thread may ask. */

@@ -127,6 +127,9 @@ public final class PayoutRoutes {
     if (decisions.isEmpty()) {
       request.respond(List.of());
     } else {
+      if (priority == Priority.INSTANT) {
+        payouts.front().noteCashOuts(decisions.size(), call.wasHeldBack());
+      }
       request.pushBack(priority == Priority.INSTANT);
       ResultSink<PayoutResult> sink =
           request.sink(call.loop(), declined ? PayoutJson::writeWithoutReceipt : PayoutJson::write);

@@ -112,6 +112,9 @@ public final class LogRoutes {
         .handler(
             (decisions, done) -> {
               Urgency urgency = Priority.read(exchange, decisions.size()).urgencyOf(exchange);
+              if (urgency.instant()) {
+                core.payouts().front().noteCashOuts(decisions.size(), exchange.wasHeldBack());
+              }
               exchange.pushBack(urgency.instant());
               core.payouts()
                   .front()

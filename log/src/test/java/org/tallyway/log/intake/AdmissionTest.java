@@ -87,6 +87,35 @@ class AdmissionTest {
   }
 
   @Test
+  void soItHasWhileTheyQueueAtTheirEngineThoughTheyArePromptInside() {
+    offer(Priority.INSTANT, 1);
+    offer(Priority.BULK, 20_000);
+    finish(20);
+
+    cashOutsCome(30);
+    assertThat(rowsInside()).isGreaterThan(1000);
+
+    cashOutsCome(70);
+    finish(10);
+    assertThat(rowsInside()).isEqualTo(250);
+
+    cashOutsCome(0);
+    finish(5);
+    assertThat(rowsInside()).isGreaterThan(1000);
+  }
+
+  /** For half a second. */
+  private void cashOutsCome(int percentHeldBack) {
+    for (int round = 0; round < 100; round++) {
+      clock.runFor(Duration.ofMillis(5));
+      room.noteCashOut();
+      room.noteArrivals(percentHeldBack, true);
+      room.noteArrivals(100 - percentHeldBack, false);
+      room.noteWait(Duration.ofMillis(10).toNanos(), 0);
+    }
+  }
+
+  @Test
   void neitherKindCanUseUpTheOthersRoom() {
     offer(Priority.BULK, 40_000);
     assertThat(answers).hasSize(19_750).doesNotContain(ISSUED);

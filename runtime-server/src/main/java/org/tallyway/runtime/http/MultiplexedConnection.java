@@ -413,6 +413,11 @@ final class MultiplexedConnection extends Connection {
     }
 
     @Override
+    public boolean hasNearlyFilled(InFlightLimit limit) {
+      return window.hasNearlyFilled(limit);
+    }
+
+    @Override
     public boolean isClosed() {
       return !open || phase() == Phase.BROKEN_OFF || !channel.isActive();
     }

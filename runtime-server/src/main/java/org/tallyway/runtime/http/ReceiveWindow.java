@@ -51,6 +51,15 @@ final class ReceiveWindow {
     use.usedThisSecond = true;
   }
 
+  boolean hasNearlyFilled(InFlightLimit limit) {
+    for (Use use : uses) {
+      if (use.limit.equals(limit)) {
+        return use.heldBytes >= limit.shareBytes() * 3 / 4;
+      }
+    }
+    return false;
+  }
+
   private Use useOf(InFlightLimit limit) {
     for (Use use : uses) {
       if (use.limit.equals(limit)) {

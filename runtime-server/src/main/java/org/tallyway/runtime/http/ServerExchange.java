@@ -69,6 +69,7 @@ final class ServerExchange implements Exchange {
   private int begunStatus;
 
   private int bodyBytes;
+  private boolean metFullWindow;
   private @Nullable InFlightLimit inFlight;
   private long inFlightSince;
 
@@ -210,6 +211,7 @@ final class ServerExchange implements Exchange {
   private void arrived(RouteTable.Route found) {
     body = arriving.take();
     bodyBytes = body.length;
+    metFullWindow = turn.hasNearlyFilled(serverLimits.inFlight(true));
     turn.enter(Phase.HANDLING);
     charge.handling();
     if (!(charge instanceof Charge.OfTokenHolder)) {
@@ -376,6 +378,11 @@ final class ServerExchange implements Exchange {
   private @Nullable String firstHeader(CharSequence name) {
     CharSequence line = turn.firstHeader(name);
     return line == null ? null : line.toString();
+  }
+
+  @Override
+  public boolean wasHeldBack() {
+    return metFullWindow || turn.firstHeader(Request.BACKLOG_HEADER) != null;
   }
 
   @Override

@@ -54,6 +54,11 @@ interface Turn {
   /** Keeps more bytes out of the caller's window, or fewer, if it has one. */
   default void hold(InFlightLimit limit, int moreBytes) {}
 
+  /** Whether its connection has a window, and little is left of its share of this limit. */
+  default boolean hasNearlyFilled(InFlightLimit limit) {
+    return false;
+  }
+
   boolean isClosed();
 
   void writeContinue();

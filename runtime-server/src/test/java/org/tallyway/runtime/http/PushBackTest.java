@@ -30,6 +30,7 @@ class PushBackTest {
   private final EventLoops loops = new EventLoops();
   private final Address address = TestDeployment.freeAddress();
   private final BlockingQueue<Exchange> arrived = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Boolean> heldBack = new LinkedBlockingQueue<>();
   private final HttpClient http2 = open(HttpClient.Settings.DEFAULT.multiplexed().readingOnBeat());
 
   PushBackTest() {
@@ -40,6 +41,7 @@ class PushBackTest {
             "/pay",
             Routes.Access.TOKEN,
             call -> {
+              heldBack.add(call.wasHeldBack());
               call.pushBack(!"bulk".equals(call.header(Request.PRIORITY_HEADER)));
               call.forgetBody();
               arrived.add(call);
@@ -83,6 +85,22 @@ class PushBackTest {
 
     assertThat(before).isGreaterThan(FLOOD / 2);
     assertThat(cleared.thenApplyAsync(_ -> backedUp.get(), http2.loop()).join()).isFalse();
+  }
+
+  @Test
+  void aHandlerLearnsThatAFloodIsHeldBackThoughItsSenderDoesNotSaySo() throws InterruptedException {
+    flood(http2, FLOOD, LONG);
+    assertThat(heldBack.take()).isFalse();
+    while (!heldBack.take()) {
+      assertThat(arrived).hasSizeLessThan(FLOOD / 4);
+    }
+  }
+
+  @Test
+  void aHandlerHearsOfABacklogFromASenderThatSaysSo() throws InterruptedException {
+    http2.send(post(1, LONG).withHeader(Request.BACKLOG_HEADER, "1"), _ -> {});
+
+    assertThat(heldBack.take()).isTrue();
   }
 
   @Test

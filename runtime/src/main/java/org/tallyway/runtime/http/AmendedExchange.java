@@ -89,6 +89,11 @@ record AmendedExchange(Exchange inner, UnaryOperator<Response> amendment) implem
   }
 
   @Override
+  public boolean wasHeldBack() {
+    return inner.wasHeldBack();
+  }
+
+  @Override
   public void noteDistance(Duration roundTrip) {
     inner.noteDistance(roundTrip);
   }

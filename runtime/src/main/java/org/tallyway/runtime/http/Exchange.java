@@ -58,6 +58,14 @@ public interface Exchange {
    */
   default void pushBack(boolean instant) {}
 
+  /**
+   * Whether this instant request has probably queued at its caller: it says so, or it came when its
+   * connection's window was nearly used up.
+   */
+  default boolean wasHeldBack() {
+    return header(Request.BACKLOG_HEADER) != null;
+  }
+
   /** Says how far away this node's quorum is, since requests then rightly stay longer. */
   default void noteDistance(Duration roundTrip) {}
 

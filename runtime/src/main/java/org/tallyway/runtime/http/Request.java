@@ -22,6 +22,9 @@ public record Request(
   /** Says {@code instant} or {@code bulk}. */
   public static final String PRIORITY_HEADER = "tallyway-priority";
 
+  /** With any value, says that the caller's cash-outs have been queueing for this server. */
+  public static final String BACKLOG_HEADER = "tallyway-backlog";
+
   private static final Map<String, String> JSON = Map.of("content-type", "application/json");
   private static final byte[] EMPTY = {};
 

@@ -36,8 +36,21 @@ A tick of 5 ms took 68 to 74 µs where 1 ms took 76 to 81, in one run of each. I
 
 A bank now has three loops for every four processors. On a machine of its own with 24 GB, its heap is 6 GB, which holds the 200,000 requests that its server admits.
 
+## On its own machine
+
+These are two runs of the real day, with all of the above but the dropping of headers. Other roles changed between them too, and the host withheld a core in the second.
+
+| | Before, at 41,000 a second | After, at about 37,000 |
+| --- | --- | --- |
+| Loops; ZGC; clerk, in cores | 2.3; 0.8; 0.3 | 1.7; 0.07; 0.2 |
+| µs a transfer, without the tunnel | 82 | about 53 |
+| Idle cores | 3.2 | 4.1 |
+
+The collector's fall comes of the larger heap and the keys' ages together.
+By arithmetic, 70,000 a second then takes 3.7 cores and about 1.8 for the tunnel, with each of six loops about half busy. **That rate was not run.**
+
 | Not built | Why |
 | --- | --- |
 | Lists of transfers with keys | Real providers take none, so the gateways' cost would be flattered. |
 | No look-up before the delay | A repeat of an old key would then wait out the delay again, which changes what a recovery costs. |
-| Several bank processes | The checks read one journal. This is the next step, beyond about 90,000 a second. |
+| Several bank processes | The checks read one journal. This is the next step, if one machine is not enough. |

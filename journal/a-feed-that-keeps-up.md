@@ -55,4 +55,6 @@ The reader starts about 200,000 events behind. The second build lacks the readin
 
 So the index kept up, and **the feed's reader did not quite:** beside the load it fell about 5 s behind. Reading ahead gained a quarter on busy cores, and has not been timed at this rate.
 
+Much of that reader's time is its own. On four busy cores, with 100,000 scattered events, it took 7 to 8 µs to parse each, 1 to receive it, and waited 4 to 8 for the log. At 55,000 a second it has 18 in all.
+
 Nor was the index timed between sites, beside an export, or at 100 million payouts, where [its merges take another 15 to 20 µs a payout](records-index.md#at-100-million) on other threads.

@@ -36,4 +36,4 @@ These are the threads' times on one of those machines, with 200 million accounts
 So a watch takes 48 µs of its own, about twice the floor. No thread that works alone is over a tenth busy, and the machine has over 5 cores idle, so a watch is no limit at the target.
 The prototype's 7 µs for two watches has no counts on disk, no objects and no stores.
 
-A first heap of 1 GB, with 512 MB for young objects, took the counts alone from 14.3 to 13.2 µs in one pair of runs with 30 million accounts. It was not kept, since a watch on a machine of its own now has ZGC, for the sake of its pauses.
+A first heap of 1 GB, with 512 MB for young objects, took the counts alone from 14.3 to 13.2 µs in one pair of runs with 30 million accounts. It was not kept, since a watch on a machine of its own now has ZGC, for the sake of its pauses. That also took its collector from 0.2 cores to 0.07.

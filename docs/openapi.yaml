@@ -168,7 +168,7 @@ paths:
       operationId: resumePayouts
       tags: [engine, log]
       summary: Pay what waits for a person and was never sent
-      description: To resume all of a bank, list its payouts and give their ids. A repeat pays nothing twice, and with `seen_at_ms` it ends no later listing. What is over a limit needs another caller than its sender, who gets 403 `own_payout` if nothing else is resumed.
+      description: To resume all of a bank, list its payouts and give their ids. A repeat pays nothing twice, and with `seen_at_ms` it ends no later listing. What is over a limit needs another caller than its sender, who gets 403 `own_payout` if nothing else is resumed. Likewise a payout that a stop covers gets 409 `conflict`.
       security: [log: []]
       requestBody:
         required: true
@@ -637,6 +637,44 @@ paths:
       tags: [log]
       summary: Lift a freeze
       description: "Needs `approve`. It is safe to repeat."
+      security: [log: []]
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}, example: 3f9c01d47be35a68}
+        - $ref: "#/components/parameters/Reason"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [id], properties: {id: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stops:
+    post:
+      operationId: postStops
+      tags: [log]
+      summary: Hold back every new payment to one worker or account
+      description: "Needs `freeze`. Give `worker` or `account`. It answers once every lane has the stop, or else 503 with the reason `unknown`. The same order again is another stop."
+      security: [log: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [reason], properties: {worker: {type: string}, account: {type: string}, reason: {type: string}, expires_at_ms: {type: integer}}}
+            example: {worker: w-50377, reason: stolen phone}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Stop"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: getStops
+      tags: [log]
+      summary: List the stops that stand
+      description: "Needs `read`, `freeze` or `approve`."
+      security: [log: []]
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [stops], properties: {stops: {type: array, items: {$ref: "#/components/schemas/Stop"}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/stops/{id}:
+    delete:
+      operationId: deleteStopsById
+      tags: [log]
+      summary: Lift a stop
+      description: "Needs `approve`. It is safe to repeat, and lets go nothing that was held back."
       security: [log: []]
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}, example: 3f9c01d47be35a68}
@@ -2027,6 +2065,12 @@ components:
         lift: {type: array, items: {type: string}, description: "In an order: the limits to remove, such as `EUR.per_payout_minor` or `*.per_bank_hour_minor`. `all` stands for every one that is not given."}
         keep_others: {type: boolean, description: "In an order: the limits that it does not mention stay. Otherwise it must mention each that is in force."}
         reason: {type: string}
+        used: {type: array, description: "In the answer to GET, unless a lane or the board is out of reach: what counts towards each hourly limit now. An order may carry it, to no effect.", items: {type: object, required: [bank, currency, used_minor], properties: {bank: {type: string}, currency: {type: string}, used_minor: {$ref: "#/components/schemas/Count"}}}}
+
+    Stop:
+      type: object
+      required: [id, reason, caller, at_ms]
+      properties: {id: {type: string}, worker: {type: string}, account: {type: string}, reason: {type: string}, caller: {type: string}, at_ms: {type: integer}, expires_at_ms: {type: integer}}
 
     NamedBatch:
       description: brakes.md explains each field. Only a cancelled batch has the last three.

@@ -107,6 +107,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [statement-memory](statement-memory.md) | Each bank's statements are remembered, so a payment is awaited before it is missing. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What ending the known losses cost, and which regression scripts its rules outdated. |
 | [callers](callers.md) | Tokens that every lane merges, a lease from any leader, and a feed of orders. |
+| [stops](stops.md) | The leader marks a stopped worker's rows as over every limit, and the machine turns back rows that a newer stop has overtaken. |
 | [limits-and-batches](limits-and-batches.md) | A lane clears each decision against its share of the limits, and a batch is closed, compared and approved. |
 | [freezes](freezes.md) | Why the ledger enforces a freeze, how shards inherit it, and why frozen payouts do not age. |
 

@@ -119,7 +119,33 @@ class CallersTest {
 
       asDocumented(cluster, "/v1/tokens", "name");
       asDocumented(cluster, "/v1/freezes", "id");
+      asDocumented(cluster, "/v1/stops", "id");
+      stopOneAccount(cluster);
     }
+  }
+
+  private static void stopOneAccount(Cluster cluster) throws Exception {
+    String id =
+        cluster
+            .run("stop", "--account", "stolen 1", "--expires", "1h", "--json")
+            .expect(0)
+            .json()
+            .text("id");
+    assertThat(cluster.run("stop", "--list").expect(0).out())
+        .contains(id, "account stolen 1", "until");
+    Files.writeString(
+        cluster.file("two.jsonl"),
+        Payroll.decision("to-thief", "pay", "STOLEN1")
+            + "\n"
+            + Payroll.decision("to-other", "pay", "A1")
+            + "\n");
+
+    assertThat(Payroll.field(cluster.run("payout", "two.jsonl"), "status"))
+        .containsExactly("pending", "executed");
+
+    cluster.run("unstop", id).expect(0);
+    assertThat(cluster.run("stop", "--list").expect(0).out()).isEmpty();
+    assertThat(cluster.paidIds()).doesNotContain("to-thief");
   }
 
   private static String token(Cluster cluster, String name, String scopes) throws Exception {

@@ -95,7 +95,7 @@ class OpenApiTest {
 
     for (Role role : Role.values()) {
       for (OpenApi.Operation operation : OpenApi.operations(role)) {
-        if (operation.toString().matches("(POST|DELETE) /v1/(tokens|freeze).*")) {
+        if (operation.toString().matches("(POST|DELETE) /v1/(tokens|freeze|stops).*")) {
           // CallersTest makes these calls, on a cluster of its own.
           continue;
         }

@@ -75,7 +75,9 @@ record RigEngine(Rig rig, RigNode node) {
   }
 
   void setLimits(Limits limits) {
-    var routes = new BrakeRoutes(node.core.settings(), node.core.batches(), node.core.acts());
+    var routes =
+        new BrakeRoutes(
+            node.core.settings(), node.core.batches(), node.core.acts(), node.core::boardNow);
     var _ =
         rig.clock.await(routes.set(LimitsOrder.replacingAll(limits), () -> completedFuture(true)));
   }

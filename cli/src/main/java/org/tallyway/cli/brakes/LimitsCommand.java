@@ -1,5 +1,7 @@
 package org.tallyway.cli.brakes;
 
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -7,7 +9,9 @@ import java.util.stream.Stream;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.ReasonOption;
 import org.tallyway.client.brakes.Brakes;
+import org.tallyway.client.brakes.HourUsed;
 import org.tallyway.client.brakes.Limits;
+import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.text.Money;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,15 +42,38 @@ public final class LimitsCommand extends BrakesCommand {
     Stream<String> currencies =
         Stream.concat(limits.each().stream().map(Limits.Limit::currency), Stream.of(Limits.OTHERS))
             .distinct();
+    Optional<List<HourUsed>> used =
+        limits.each().stream().anyMatch(limit -> limit.perBankHourMinor().isPresent())
+            ? log.used()
+            : Optional.of(List.of());
     print(
-        limits::writeFields,
+        out -> {
+          limits.writeFields(out);
+          if (used.isPresent()) {
+            Json.writeList(out, HourUsed.FIELD, used.get(), HourUsed::write);
+          }
+        },
         !limits.limitsAny()
             ? "There are no limits."
             : currencies
                 .map(limits::of)
                 .map(LimitsCommand::text)
-                .collect(Collectors.joining("\n")));
+                .collect(
+                    Collectors.joining(
+                        "\n",
+                        "",
+                        used.map(LimitsCommand::text)
+                            .orElse("\nThe log cannot say now how much of the hour is used."))));
     return Exit.DONE;
+  }
+
+  private static String text(List<HourUsed> used) {
+    return used.stream()
+        .map(
+            each ->
+                "\n%s has used %s of its hour"
+                    .formatted(each.bank(), Money.words(each.minor(), each.currency())))
+        .collect(Collectors.joining());
   }
 
   private static String text(Limits.Limit limit) {

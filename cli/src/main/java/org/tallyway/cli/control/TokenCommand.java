@@ -1,19 +1,11 @@
 package org.tallyway.cli.control;
 
-import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.temporal.ChronoUnit;
 import java.util.EnumSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Exit;
-import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Group;
 import org.tallyway.cli.shell.ReasonOption;
 import org.tallyway.client.control.LogControls;
@@ -39,18 +31,6 @@ public final class TokenCommand extends Group {
       description = "Make a token, and print its secret, which is shown only now.",
       footer = "  tallyway token create engine --scopes pay,read --expires 90d > engine.token")
   static final class Create extends ControlCommand {
-    private static final Pattern SPAN = Pattern.compile("([0-9]{1,9})([smhd])");
-    private static final Map<String, ChronoUnit> UNITS =
-        Map.of(
-            "s",
-            ChronoUnit.SECONDS,
-            "m",
-            ChronoUnit.MINUTES,
-            "h",
-            ChronoUnit.HOURS,
-            "d",
-            ChronoUnit.DAYS);
-
     @Parameters(
         paramLabel = "NAME",
         description = "The caller's name, which is kept with all that it does.")
@@ -64,40 +44,15 @@ public final class TokenCommand extends Group {
         description = "Any of read, pay, cancel, freeze, approve, passbook and admin.")
     Set<Scope> scopes = EnumSet.noneOf(Scope.class);
 
-    @Option(
-        names = "--expires",
-        paramLabel = "WHEN",
-        description =
-            "A span such as 90d, 12h, 30m or 10s, a date, or an RFC 3339 time. Default: never")
-    @Nullable String expires;
+    @Mixin Expiry expiry = new Expiry();
 
     @Mixin ReasonOption reason = new ReasonOption();
 
     @Override
     Exit run(LogControls log) {
-      String secret =
-          log.createToken(
-              name, scopes, Optional.ofNullable(expires).map(Create::time), reason.text());
+      String secret = log.createToken(name, scopes, expiry.time(), reason.text());
       report(new TreeMap<>(Map.of("name", name, "token", secret)), secret);
       return Exit.DONE;
-    }
-
-    private static Instant time(String when) {
-      Matcher span = SPAN.matcher(when);
-      try {
-        if (span.matches()) {
-          return Instant.now().plus(Long.parseLong(span.group(1)), UNITS.get(span.group(2)));
-        }
-        return Instant.ofEpochMilli(
-            OffsetDateTime.parse(when.contains(":") ? when : when + "T00:00Z")
-                .toInstant()
-                .toEpochMilli());
-      } catch (DateTimeException | ArithmeticException unreadable) {
-        throw new Failure(
-            Exit.USAGE,
-            "--expires is not a span or a time",
-            "Write it as 90d, 12h, 2030-01-31 or 2030-01-31T12:00:00Z.");
-      }
     }
   }
 

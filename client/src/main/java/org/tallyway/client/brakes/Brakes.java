@@ -4,6 +4,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.tallyway.client.gateway.InTurn;
 import org.tallyway.runtime.http.HttpClient;
@@ -35,6 +36,17 @@ public final class Brakes {
 
   public Limits limits() {
     return Limits.read(ask(log -> Request.get(log, LIMITS_PATH, TIMEOUT)));
+  }
+
+  /**
+   * For each bank and currency that has an hourly limit and was paid. Empty if a lane or the board
+   * is out of reach.
+   */
+  public Optional<List<HourUsed>> used() {
+    JsonValue answer = ask(log -> Request.get(log, LIMITS_PATH, TIMEOUT));
+    return answer.has(HourUsed.FIELD)
+        ? Optional.of(answer.list(HourUsed.FIELD, HourUsed::read))
+        : Optional.empty();
   }
 
   /**

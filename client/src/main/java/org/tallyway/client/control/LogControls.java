@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.tallyway.client.brakes.Stop;
 import org.tallyway.client.gateway.InTurn;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.Request;
@@ -19,9 +20,9 @@ import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 
 /**
- * Tokens, freezes and the audit feed, through any log node. Calls block, so make them on no loop.
- * Each throws a {@link Problem} if it is refused. If that has the reason {@link #UNKNOWN}, the
- * order may have reached a part of the deployment, and then spreads by itself.
+ * Tokens, freezes, stops and the audit feed, through any log node. Calls block, so make them on no
+ * loop. Each throws a {@link Problem} if it is refused. If that has the reason {@link #UNKNOWN},
+ * the order may have reached a part of the deployment, and then spreads by itself.
  */
 public final class LogControls {
   public static final String UNKNOWN = "unknown";
@@ -107,6 +108,30 @@ public final class LogControls {
   /** Safe to repeat. */
   public void unfreeze(String id, String reason) {
     delete(Freeze.PATH, id, reason);
+  }
+
+  /** Returns once every lane holds back new payments to the subject. A repeat is another stop. */
+  public Stop stop(Stop.Subject subject, Optional<Instant> until, String reason) {
+    return Stop.read(
+        post(
+            Stop.PATH,
+            reason,
+            out -> {
+              subject.writeFields(out);
+              if (until.isPresent()) {
+                out.writeNumberField(Stop.EXPIRES, until.get().toEpochMilli());
+              }
+            }));
+  }
+
+  /** Those that stand. */
+  public List<Stop> stops() {
+    return get(Stop.PATH).list("stops", Stop::read);
+  }
+
+  /** It lets go nothing that was held back. Safe to repeat. */
+  public void unstop(String id, String reason) {
+    delete(Stop.PATH, id, reason);
   }
 
   /** The events after a cursor, or from the first. It does not wait for any. */

@@ -147,6 +147,11 @@ public final class AmountKeys {
         : Decoder.parse(of(figures).decrypt(figures), in -> reader.apply(in, Form.ENCRYPTED));
   }
 
+  /** Empty if this replica cannot open the key. */
+  public Optional<byte[]> readPaddedIfOpen(Figures encrypted) {
+    return find(encrypted).map(_ -> readPadded(encrypted));
+  }
+
   /** See {@link AmountCipher#encryptPadded}. */
   public byte[] readPadded(Figures encrypted) {
     return RecordCipher.unpadded(of(encrypted).decrypt(encrypted));

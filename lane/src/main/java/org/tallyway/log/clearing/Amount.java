@@ -18,6 +18,9 @@ public record Amount(String currency, long minor) implements Wire {
   /** Takes an amount's place in a command while no limit or batch needs it. */
   public static final Amount UNSTATED = new Amount("", 0);
 
+  /** Takes its place if a stop covers the decision. It is over every limit, and spends none. */
+  public static final Amount STOPPED = new Amount("", 1);
+
   public static Amount of(Decision decision) {
     return new Amount(decision.currency(), decision.amountMinor());
   }

@@ -34,6 +34,7 @@ import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.store.Settings;
 
 /**
  * Decides whether a logged decision is cleared to be paid. One in a batch is judged when it is
@@ -83,6 +84,9 @@ public final class Clearing {
   private final Map<String, Tally> live = new ConcurrentSkipListMap<>();
   private final List<Verdicts.Verdict> verdicts = new ArrayList<>();
   private volatile Limits limits = Limits.NONE;
+  private volatile Settings settings = Settings.NONE;
+  private volatile long stopsMark;
+  private volatile Stops stops;
   private volatile long turns;
   private volatile long lastCancellation;
   private long releases;
@@ -102,6 +106,7 @@ public final class Clearing {
   public Clearing(Bytes saved, int foundingLanes, AmountKeys keys, Consumer<Result> results) {
     this.keys = keys;
     this.results = results;
+    stops = new Stops(Settings.NONE, keys);
     spend.raiseTo(new HourlySpend.Counts(foundingLanes, List.of()));
     if (!saved.equals(NEW)) {
       var _ =
@@ -112,9 +117,26 @@ public final class Clearing {
     }
   }
 
-  /** Takes the lane's limits. */
+  /** Takes the lane's limits and stops. */
   public void follow(Terms terms) {
     limits = LimitSettings.in(terms.settings());
+    settings = terms.settings();
+    stopsMark = Stops.markOf(settings);
+  }
+
+  /** Only a leader has the decisions that they cover, so it says which are stopped. Any thread. */
+  public Stops stops() {
+    Stops read = stops;
+    if (read.mark() != stopsMark || !read.isWhole()) {
+      read = new Stops(settings, keys);
+      stops = read;
+    }
+    return read;
+  }
+
+  /** Whether a row that was compared with these stops needs no new look. Any thread. */
+  public boolean isCurrent(Stops seen) {
+    return seen.mark() == stopsMark;
   }
 
   /** Any thread. */
@@ -122,9 +144,9 @@ public final class Clearing {
     return limits;
   }
 
-  /** Any thread. */
-  public boolean hasLimits() {
-    return !limits.each().isEmpty();
+  /** Whether each new row must state its amount, or that it is stopped. Any thread. */
+  public boolean needsAmounts() {
+    return !limits.each().isEmpty() || stopsMark != 0;
   }
 
   /** Any thread. */
@@ -172,9 +194,9 @@ public final class Clearing {
     return lastCancellation;
   }
 
-  /** For {@link Release#stepsSeen}. */
+  /** For {@link Release#stepsSeen}. A new stop also changes it. */
   public long steps() {
-    return turns + releases;
+    return turns + releases + stopsMark;
   }
 
   public HourlySpend spend() {
@@ -281,16 +303,19 @@ public final class Clearing {
 
   private boolean canJudge(Amount amount) {
     if (amount.equals(Amount.UNSTATED)) {
-      // Limits may have been set since its leader looked.
-      return !hasLimits();
+      // Limits or stops may have been set since its leader looked.
+      return !needsAmounts();
     }
-    return spend.lanes() > 0 || limits.of(amount.currency()).perBankHourMinor().isEmpty();
+    return amount.equals(Amount.STOPPED)
+        || spend.lanes() > 0
+        || limits.of(amount.currency()).perBankHourMinor().isEmpty();
   }
 
   private boolean spendIfWithin(String bank, Amount amount, ReservedWindow window) {
     Limits.Limit limit = limits.of(amount.currency());
     OptionalLong hourly = limit.perBankHourMinor();
-    return amount.minor() <= limit.perPayoutMinor().orElse(Long.MAX_VALUE)
+    return !amount.equals(Amount.STOPPED)
+        && amount.minor() <= limit.perPayoutMinor().orElse(Long.MAX_VALUE)
         && (hourly.isEmpty() || spend.spend(bank, amount, hourly.getAsLong(), window));
   }
 

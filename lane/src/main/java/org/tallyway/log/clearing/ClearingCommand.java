@@ -53,7 +53,8 @@ public sealed interface ClearingCommand extends Wire {
   /**
    * Clears those of some awaiting payouts of an approved batch that are within the limits.
    *
-   * @param stepsSeen it counts only if nothing was released or has turned since the leader looked
+   * @param stepsSeen it counts only if nothing was released, stopped or has turned since the leader
+   *     looked
    * @param sinceUtcMs from when their age counts
    */
   record Release(long stepsSeen, long sinceUtcMs, Figures rows) implements ClearingCommand {

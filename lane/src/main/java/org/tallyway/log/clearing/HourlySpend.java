@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.tallyway.client.brakes.HourUsed;
 import org.tallyway.log.book.Figures.Form;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.window.ReservedWindow;
@@ -61,7 +63,28 @@ public final class HourlySpend {
     }
   }
 
-  private record Key(String bank, String currency) {}
+  /** The last hour of several lanes' counts, at a time by the board's clock. */
+  public static List<HourUsed> fullest(List<Counts> lanes, long nowMs) {
+    Map<Key, Long> most = new TreeMap<>(Key.ORDER);
+    for (Counts lane : lanes) {
+      lane.minutes.stream()
+          .filter(minute -> minute.number >= nowMs / MINUTE_MS - MINUTES_IN_HOUR)
+          .collect(
+              Collectors.toMap(
+                  minute -> new Key(minute.bank, minute.counted.currency()),
+                  minute -> minute.counted.minor(),
+                  Long::sum))
+          .forEach((key, sum) -> most.merge(key, sum, Math::max));
+    }
+    return most.entrySet().stream()
+        .map(each -> new HourUsed(each.getKey().bank, each.getKey().currency, each.getValue()))
+        .toList();
+  }
+
+  private record Key(String bank, String currency) {
+    static final Comparator<Key> ORDER =
+        Comparator.comparing(Key::bank).thenComparing(Key::currency);
+  }
 
   private static final class Account {
     final TreeMap<Long, Long> byMinute = new TreeMap<>();
@@ -115,11 +138,7 @@ public final class HourlySpend {
   }
 
   public Counts all() {
-    return countsOf(
-        accounts.keySet().stream()
-            .sorted(Comparator.comparing(Key::bank).thenComparing(Key::currency))
-            .toList(),
-        0);
+    return countsOf(accounts.keySet().stream().sorted(Key.ORDER).toList(), 0);
   }
 
   boolean hasChanged() {

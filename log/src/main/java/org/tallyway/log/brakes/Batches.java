@@ -19,6 +19,7 @@ import org.tallyway.log.book.BatchCounts;
 import org.tallyway.log.book.BatchStanding;
 import org.tallyway.log.book.BatchStanding.Phase;
 import org.tallyway.log.brakes.LaneBatches.Part;
+import org.tallyway.log.callers.SettingsExchange;
 import org.tallyway.log.lanes.Barring;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
@@ -30,7 +31,8 @@ import org.tallyway.runtime.http.Problem;
  * Shows, approves and cancels a batch across all lanes. It keeps no state, so any node may do that,
  * and may die at any step. Any thread may ask, and a future fails only with a {@link Problem}.
  */
-public record Batches(LaneBatches lanes, WorkingLanes working, InstantSource clock, Loop loop) {
+public record Batches(
+    LaneBatches lanes, LimitShares shares, WorkingLanes working, InstantSource clock, Loop loop) {
   private static final Duration CANCEL_PATIENCE = Duration.ofSeconds(10);
   private static final Duration CANCEL_PAUSE = Duration.ofMillis(100);
   private static final String NO_BATCH = "";
@@ -44,8 +46,10 @@ public record Batches(LaneBatches lanes, WorkingLanes working, InstantSource clo
       Leaders leaders,
       InstantSource clock,
       Executor readers) {
-    new LimitShares(CurrentClearing.of(barring), working, leaders).start();
-    return new Batches(new LaneBatches(barring, leaders, readers), working, clock, leaders.loop());
+    var shares = new LimitShares(CurrentClearing.of(barring), working, leaders);
+    shares.start();
+    return new Batches(
+        new LaneBatches(barring, leaders, readers), shares, working, clock, leaders.loop());
   }
 
   /** The names of those that are neither approved nor cancelled. */
@@ -88,16 +92,22 @@ public record Batches(LaneBatches lanes, WorkingLanes working, InstantSource clo
   }
 
   /**
-   * Completes once no restore could lose what the lanes have now. It asks them first, since a lane
-   * that is catching up must be given no bar.
+   * Completes once every lane has a change, and no restore could lose it. It asks them first, since
+   * a lane that is catching up must be given no bar.
    *
    * @param done begins the sentence of a failure
    */
-  CompletableFuture<?> whenAllIsLasting(String done) {
-    return orUnknown(
-        tellRest(NO_BATCH, BatchStanding.NONE, List.of())
-            .thenCompose(parts -> whenLasting(NO_BATCH, parts)),
-        done + UNCONFIRMED);
+  CompletableFuture<?> whenEverywhere(CompletableFuture<Boolean> inEveryLane, String done) {
+    return inEveryLane.thenCompose(
+        everywhere -> {
+          if (!everywhere) {
+            throw SettingsExchange.unknown();
+          }
+          return orUnknown(
+              tellRest(NO_BATCH, BatchStanding.NONE, List.of())
+                  .thenCompose(parts -> whenLasting(NO_BATCH, parts)),
+              done + UNCONFIRMED);
+        });
   }
 
   private CompletableFuture<List<Part>> close(

@@ -2,17 +2,20 @@ package org.tallyway.log.brakes;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.tallyway.client.brakes.BatchReport;
 import org.tallyway.client.brakes.BatchSums;
 import org.tallyway.client.brakes.Brakes;
+import org.tallyway.client.brakes.HourUsed;
 import org.tallyway.client.brakes.Limits;
 import org.tallyway.client.brakes.LimitsOrder;
 import org.tallyway.log.callers.Acts;
 import org.tallyway.log.callers.SettingsExchange;
 import org.tallyway.log.clearing.LimitSettings;
+import org.tallyway.protocol.board.Status;
 import org.tallyway.runtime.http.Caller;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.Problem;
@@ -24,7 +27,8 @@ import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.store.Act;
 
 /** The HTTP side of limits and batches. */
-public record BrakeRoutes(SettingsExchange settings, Batches batches, Acts acts) {
+public record BrakeRoutes(
+    SettingsExchange settings, Batches batches, Acts acts, Supplier<Optional<Status>> board) {
   private static final String BATCH = Brakes.BATCHES_PATH + "{name}";
 
   public void addTo(Routes routes) {
@@ -47,25 +51,41 @@ public record BrakeRoutes(SettingsExchange settings, Batches batches, Acts acts)
   }
 
   private void showLimits(Exchange call) {
-    call.after(currentLimits(), limits -> call.respond(Response.json(limits::writeFields)));
+    call.after(
+        currentLimits().thenCompose(this::withUsed), fields -> call.respond(Response.json(fields)));
+  }
+
+  /** The hour is the board's. Without that or a lane, only how much is used is left out. */
+  private CompletableFuture<Json.Fields> withUsed(Limits limits) {
+    return board
+        .get()
+        .map(now -> batches.shares().used(now.timeMs()))
+        .orElse(CompletableFuture.completedFuture(Optional.empty()))
+        .thenApply(
+            used ->
+                out -> {
+                  limits.writeFields(out);
+                  if (used.isPresent()) {
+                    Json.writeList(out, HourUsed.FIELD, used.get(), HourUsed::write);
+                  }
+                });
   }
 
   private CompletableFuture<Limits> currentLimits() {
-    return settings
-        .refresh()
-        .thenApply(
-            current -> {
-              if (!current) {
-                throw Problem.unavailable(
-                    "No lane has a leader that is known to have its whole history.");
-              }
-              return LimitSettings.in(settings.known());
-            });
+    return settings.current().thenApply(LimitSettings::in);
   }
 
+  /** It passes over what is used, so that a program can send back what it was shown. */
   private void setLimits(Exchange call) {
     JsonValue body =
-        call.json().only(Set.of("limits", LimitsOrder.LIFT, LimitsOrder.KEEP_OTHERS, Act.REASON));
+        call.json()
+            .only(
+                Set.of(
+                    "limits",
+                    LimitsOrder.LIFT,
+                    LimitsOrder.KEEP_OTHERS,
+                    Act.REASON,
+                    HourUsed.FIELD));
     LimitsOrder order = LimitsOrder.read(body);
     String reason = Act.reason(body.get(Act.REASON));
     Caller caller = call.caller();
@@ -77,21 +97,16 @@ public record BrakeRoutes(SettingsExchange settings, Batches batches, Acts acts)
   /** Gives the limits in force, once every lane has them and no restore could lose them. */
   public CompletableFuture<Limits> set(
       LimitsOrder order, Supplier<CompletableFuture<?>> recording) {
-    return settings
-        .change(
+    CompletableFuture<Boolean> changed =
+        settings.change(
             currentLimits()
                 .thenCompose(
                     now -> {
                       refuseUnnamedLosses(order, now);
                       return recording.get().thenApply(_ -> LimitSettings.of(order.changesTo(now)));
-                    }))
-        .thenCompose(
-            everywhere -> {
-              if (!everywhere) {
-                throw SettingsExchange.unknown();
-              }
-              return batches.whenAllIsLasting("The limits are set");
-            })
+                    }));
+    return batches
+        .whenEverywhere(changed, "The limits are set")
         .thenApply(_ -> LimitSettings.in(settings.known()));
   }
 

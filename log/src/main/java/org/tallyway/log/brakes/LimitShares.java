@@ -4,12 +4,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.tallyway.client.brakes.HourUsed;
 import org.tallyway.log.clearing.ClearingCommand;
 import org.tallyway.log.clearing.HourlySpend;
 import org.tallyway.log.clearing.HourlySpend.Counts;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
+import org.tallyway.log.query.Questions;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Wire;
@@ -59,18 +63,35 @@ public record LimitShares(CurrentClearing clearing, WorkingLanes working, Leader
     if (from == lanes - 1) {
       return shareAmong(lanes);
     }
-    var heard = new CompletableFuture<RpcResult>();
-    Wire question = out -> out.number(lanes);
-    leaders.call(from, SHARE, question.toBytes(), (result, _) -> heard.complete(result));
-    return heard
+    return countsOf(from, lanes)
         .thenCompose(
-            result ->
-                result instanceof RpcResult.Reply(byte[] body)
-                    ? take(Decoder.parse(body, Counts::decode).minutes())
-                    : completedFuture(false))
+            counts -> counts.map(its -> take(its.minutes())).orElse(completedFuture(false)))
         .thenCompose(
             taken ->
                 taken ? inherit(from + 1, lanes).thenApply(_ -> true) : completedFuture(false));
+  }
+
+  /** Empty unless every lane answers. Any thread may ask. */
+  CompletableFuture<Optional<List<HourUsed>>> used(long nowMs) {
+    return Questions.all(
+            IntStream.range(0, working.count()).mapToObj(lane -> countsOf(lane, 0)).toList())
+        .thenApply(
+            all ->
+                Optional.of(all.stream().flatMap(Optional::stream).toList())
+                    .filter(heard -> heard.size() == all.size())
+                    .map(heard -> HourlySpend.fullest(heard, nowMs)));
+  }
+
+  /** Empty unless that lane has made room for so many. */
+  private CompletableFuture<Optional<Counts>> countsOf(int lane, int lanes) {
+    var heard = new CompletableFuture<RpcResult>();
+    Wire question = out -> out.number(lanes);
+    leaders.call(lane, SHARE, question.toBytes(), (result, _) -> heard.complete(result));
+    return heard.thenApply(
+        result ->
+            result instanceof RpcResult.Reply(byte[] body)
+                ? Optional.of(Decoder.parse(body, Counts::decode))
+                : Optional.empty());
   }
 
   private CompletableFuture<Boolean> take(List<HourlySpend.Minute> minutes) {

@@ -161,6 +161,19 @@ public final class SettingsExchange {
         .reduce(Settings.NONE, Settings::with);
   }
 
+  /** Has every change that had succeeded before this call. It alone may fail, with a 503. */
+  public CompletableFuture<Settings> current() {
+    return refresh()
+        .thenApply(
+            current -> {
+              if (!current) {
+                throw Problem.unavailable(
+                    "No lane has a leader that is known to have its whole history.");
+              }
+              return known;
+            });
+  }
+
   /** True once {@link #known} has every change that had succeeded before this call. */
   public CompletableFuture<Boolean> refresh() {
     var current = new CompletableFuture<Boolean>();
@@ -193,7 +206,7 @@ public final class SettingsExchange {
   }
 
   /** True once every lane has the news, and no restore could lose it unnoticed. */
-  CompletableFuture<Boolean> spread(Settings news) {
+  public CompletableFuture<Boolean> spread(Settings news) {
     return commit(news).thenCompose(all -> whenLasting().thenApply(lasts -> all && lasts));
   }
 

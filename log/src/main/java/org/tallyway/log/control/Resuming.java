@@ -18,6 +18,7 @@ import org.tallyway.log.book.DatedChange;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
+import org.tallyway.log.clearing.Stops;
 import org.tallyway.log.lanes.BoundedReads;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.link.Notes;
@@ -26,6 +27,7 @@ import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.link.StoredReceipts;
 import org.tallyway.log.query.LaneAnswers;
 import org.tallyway.log.query.Questions;
+import org.tallyway.log.state.Lane;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
@@ -40,25 +42,27 @@ import org.tallyway.runtime.rpc.RpcRequest;
 /**
  * Gives payouts that wait for a person, and were never sent, back to their lanes' backlogs. A
  * finished one leaves the list in the same way, but only by its id. One that is over a limit needs
- * another caller than its sender. It answers once that is replicated. Any thread may ask, and a
- * future fails only with a {@link Problem}.
+ * another caller than its sender, and none goes while a stop covers it. It answers once that is
+ * replicated. Any thread may ask, and a future fails only with a {@link Problem}.
  */
 public final class Resuming {
   private static final RpcMethod SLOTS = RpcMethod.of("log.payouts.resume", Role.LOG);
 
   private record Seen(long slot, long atMs) {}
 
-  /** {@code own} counts those that were left out because the caller sent them. */
-  private record Chosen(List<Long> slots, int own) {}
+  /** It also counts those that were left out because the caller sent them, or are stopped. */
+  private record Chosen(List<Long> slots, int own, int stopped) {}
 
   private final PayoutWorld world;
+  private final Lane lane;
   private final Parking parking;
   private final Notes notes;
   private final Questions questions;
 
-  public Resuming(PayoutWorld world, int lane, Notes notes, Questions questions) {
+  public Resuming(PayoutWorld world, Lane lane, Notes notes, Questions questions) {
     this.world = world;
-    parking = new Parking(world.gateways(), world.loop(), lane);
+    this.lane = lane;
+    parking = new Parking(world.gateways(), world.loop(), lane.number());
     this.notes = notes;
     this.questions = questions;
   }
@@ -109,19 +113,19 @@ public final class Resuming {
                 slotsIn(each.getValue())
                     .forEach(slot -> resumed.add(new SlotId(each.getKey(), slot)));
               }
-              refuseIfOnlyOwn(
-                  resumed.size(), all.stream().anyMatch(each -> leavesOwn(each.getValue())));
+              if (resumed.isEmpty()) {
+                all.forEach(each -> refuseIfAnyIsLeft(each.getValue()));
+              }
               return resumed;
             });
   }
 
-  private static boolean leavesOwn(JsonValue reply) {
-    return reply.number("own") > 0;
-  }
-
-  /** A refusal must mean that nothing was done. */
-  private static void refuseIfOnlyOwn(long resumed, boolean anyOwn) {
-    if (resumed == 0 && anyOwn) {
+  /** Only if nothing was done, which a refusal must mean. */
+  private static void refuseIfAnyIsLeft(JsonValue reply) {
+    if (reply.number("stopped") > 0) {
+      throw new Problem(
+          409, "conflict", "A stop covers this payout's worker or account. Lift it first.");
+    } else if (reply.number("own") > 0) {
       throw new Problem(
           403,
           PayoutQueries.OWN_PAYOUT,
@@ -187,13 +191,27 @@ public final class Resuming {
 
   private Chosen choose(LaneStore store, StoredBook.Found found, String caller) {
     var stored = new StoredReceipts(store, world.operator());
+    List<Tracked> free = found.items().stream().filter(each -> !isStopped(each, stored)).toList();
     List<Long> slots =
-        found.items().stream()
+        free.stream()
             .filter(
                 each -> !each.isOverLimit() || !stored.origin(each.slot()).caller().equals(caller))
             .map(Tracked::slot)
             .toList();
-    return new Chosen(slots, found.items().size() - slots.size());
+    return new Chosen(slots, free.size() - slots.size(), found.items().size() - free.size());
+  }
+
+  /** One that cannot be read cannot be paid either. */
+  private boolean isStopped(Tracked payout, StoredReceipts stored) {
+    Optional<Stops> stops = lane.machine().map(machine -> machine.clearing().stops());
+    if (payout.isFinished() || stops.filter(its -> its.mark() == 0).isPresent()) {
+      return false;
+    }
+    long nowMs = world.rules().clock().millis();
+    return stored
+        .unlessDamaged(() -> stored.body(payout.slot()))
+        .filter(body -> stops.map(its -> its.cover(body.decrypt(), nowMs)).orElse(true))
+        .isPresent();
   }
 
   private CompletableFuture<Boolean> unparkAndEnter(List<Long> slots, List<Note> news) {
@@ -218,6 +236,7 @@ public final class Resuming {
               out -> {
                 Json.writeList(out, "slots", slots, (list, slot) -> list.writeNumber(slot));
                 out.writeNumberField("own", found.own());
+                out.writeNumberField("stopped", found.stopped());
               };
           (news.isEmpty() ? CompletableFuture.completedFuture(true) : unparkAndEnter(slots, news))
               .thenAcceptAsync(

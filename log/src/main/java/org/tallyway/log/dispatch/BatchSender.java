@@ -20,6 +20,7 @@ import org.tallyway.log.book.Tracked;
 import org.tallyway.log.brakes.CurrentClearing;
 import org.tallyway.log.clearing.Amount;
 import org.tallyway.log.clearing.ClearingCommand.Release;
+import org.tallyway.log.clearing.Stops;
 import org.tallyway.log.control.BatchRounds;
 import org.tallyway.log.link.Delivered;
 import org.tallyway.log.link.Notes;
@@ -40,12 +41,18 @@ final class BatchSender {
   private static final Amount LOST = new Amount("XXX", 0);
 
   /** A payout as the disk has it. One that is left to the backlog has nothing to pay. */
-  private record Row(Optional<Payable> payable, Release.Row release) {}
+  private record Row(Optional<Payable> payable, Optional<Decision> decision, Release.Row release) {
+    Release.Row under(Stops stops, long nowMs) {
+      return decision.filter(its -> stops.cover(its, nowMs)).isPresent()
+          ? new Release.Row(release.slot(), release.bank(), Amount.STOPPED, release.inHand())
+          : release;
+    }
+  }
 
   private record Read(List<Row> rows, OptionalLong next) {}
 
   /** What the lane's state was before a step read the book. */
-  private record Before(long steps, long lastCancellation, long nanos) {}
+  private record Before(long steps, Stops stops, long lastCancellation, long nanos) {}
 
   /** When a batch last had payouts released, and how old it was. */
   private record Move(long utcMs, long ageMs) {}
@@ -85,7 +92,12 @@ final class BatchSender {
                 : new StoredBook.Found(List.of(), OptionalLong.empty());
     return clearing
         .readIfIssuing(
-            state -> new Before(state.steps(), state.lastCancellation(), world.loop().nanoTime()))
+            state ->
+                new Before(
+                    state.steps(),
+                    state.stops(),
+                    state.lastCancellation(),
+                    world.loop().nanoTime()))
         .thenCompose(
             before ->
                 before.isEmpty()
@@ -122,6 +134,7 @@ final class BatchSender {
                         _ ->
                             new Row(
                                 Optional.empty(),
+                                Optional.empty(),
                                 new Release.Row(slot, payout.bank(), LOST, false))));
   }
 
@@ -131,6 +144,7 @@ final class BatchSender {
     boolean inHand = !decision.follows() && !payable.batch().isBroken();
     return new Row(
         Optional.of(payable).filter(_ -> inHand),
+        Optional.of(decision),
         new Release.Row(payable.slot(), decision.bank(), Amount.of(decision), inHand));
   }
 
@@ -142,8 +156,9 @@ final class BatchSender {
     }
     long since = ageFrom(batch);
     List<Long> slots = rows.stream().map(row -> row.release.slot()).toList();
-    var release =
-        Release.of(before.steps, since, rows.stream().map(Row::release).toList(), cipher.get());
+    long now = world.rules().clock().millis();
+    List<Release.Row> judged = rows.stream().map(row -> row.under(before.stops, now)).toList();
+    var release = Release.of(before.steps, since, judged, cipher.get());
     // What a limit stops is dated by the book's time, which stands still on a quiet lane.
     return notes
         .advanceTime(0)

@@ -40,6 +40,13 @@ record Encrypted(Draft draft, Handling handling, Amount amount, List<IdKey> mark
     return new Encrypted(draft, handling, Amount.of(decision), marks, body);
   }
 
+  /** A batch counts the true amount, and meets the stops only as it is released. */
+  Encrypted asStopped() {
+    return handling.origin().batch().isEmpty()
+        ? new Encrypted(draft, handling, Amount.STOPPED, marks, body)
+        : this;
+  }
+
   private static Handling.Wish wish(Purpose purpose, Priority priority) {
     if (purpose != Purpose.PAYOUT) {
       return Handling.Wish.RECEIPT;

@@ -103,7 +103,7 @@ public final class Payouts {
     new ListingDesk(world, notes, answers).serveOn(leaders);
     var firstReceipts = new FirstReceipts(world, questions, notes);
     firstReceipts.serveOn(leaders, answers);
-    resuming = new Resuming(world, lane.number(), notes, questions);
+    resuming = new Resuming(world, lane, notes, questions);
     resuming.serveOn(leaders, answers);
     Cancellations.serveOn(leaders, notes, answers);
     attention = new Attention(lane.number(), dispatch.queues()::sizes, metrics);

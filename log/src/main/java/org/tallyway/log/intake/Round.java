@@ -18,6 +18,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.log.DecisionResult;
+import org.tallyway.log.clearing.Stops;
 import org.tallyway.log.dispatch.Payable;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.IdState;
@@ -163,8 +164,15 @@ final class Round {
     }
     int[] places = placesOf(rows);
     var bytes = new Rows(places.length);
+    Stops stops = world.lane().machine().map(machine -> machine.clearing().stops()).orElse(null);
+    if (stops == null) {
+      answer(rows, NoReceiptResults::noLeader);
+      return;
+    }
+    long nowMs = world.sequencer().nowMs();
     for (int row : places) {
-      bytes.add(encrypted(row));
+      bytes.add(
+          stops.cover(verdict(row).spelt(), nowMs) ? encrypted(row).asStopped() : encrypted(row));
     }
     Consumer<Sequencer.Ending> ended =
         ending -> {
@@ -192,7 +200,8 @@ final class Round {
         .sequencer()
         .submit(
             store,
-            new Sequencer.Offer(bytes, lookedUp, call.priority(), began, call.deadline(), ended),
+            new Sequencer.Offer(
+                bytes, lookedUp, stops, call.priority(), began, call.deadline(), ended),
             // A worker may wait for the disk itself, so no cash-out waits for a list's reads.
             thread instanceof Loop ? store.fetchers() : Runnable::run);
   }

@@ -14,6 +14,7 @@ import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Calendar;
 import org.tallyway.log.book.Figures;
 import org.tallyway.log.book.Stamp;
+import org.tallyway.log.clearing.Stops;
 import org.tallyway.log.ids.Moment;
 import org.tallyway.log.ids.RowMarks;
 import org.tallyway.log.lanes.WorkingLanes;
@@ -60,12 +61,14 @@ final class Sequencer {
   /**
    * Rows whose ids were all free at {@code lookedUp}.
    *
+   * @param stops those that the rows were compared with
    * @param deadline until when they wait for a window, rather than be told to come again
    * @param ended is called once, on the replica's loop
    */
   record Offer(
       Rows rows,
       Moment lookedUp,
+      Stops stops,
       Priority priority,
       long began,
       long deadline,
@@ -133,6 +136,10 @@ final class Sequencer {
 
   Loop loop() {
     return loop;
+  }
+
+  long nowMs() {
+    return clock.millis();
   }
 
   /** Replicates all of the rows or none. {@code disk} reads their counts first. Any thread. */
@@ -280,12 +287,15 @@ final class Sequencer {
       var marks = new RowMarks();
       int firstRow = 0;
       long absentBelow = Decoder.MAX_NUMBER;
-      boolean needsAmounts = lane.machine().filter(its -> its.clearing().hasLimits()).isPresent();
+      boolean needsAmounts =
+          lane.machine().filter(its -> its.clearing().needsAmounts()).isPresent();
       for (Submission submission : submissions) {
         Moment lookedUp = submission.offer().lookedUp();
-        LaneStore store = lane.machine().map(LaneMachine::store).orElse(null);
-        if (store != null && !store.ids().isFresh(lookedUp)) {
-          stale.put(submission, store);
+        LaneMachine machine = lane.machine().orElse(null);
+        if (machine != null
+            && !(machine.store().ids().isFresh(lookedUp)
+                && machine.clearing().isCurrent(submission.offer().stops()))) {
+          stale.put(submission, machine.store());
           continue;
         }
         absentBelow = Math.min(absentBelow, lookedUp.absentBelow());

@@ -18,6 +18,7 @@ import org.tallyway.log.Control;
 import org.tallyway.log.LogCore;
 import org.tallyway.log.book.Origin;
 import org.tallyway.log.brakes.BrakeRoutes;
+import org.tallyway.log.brakes.StopRoutes;
 import org.tallyway.log.intake.PayoutRoutes;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.decision.Decision;
@@ -81,7 +82,8 @@ public final class LogRoutes {
             exchange -> recordAndGive(Control.Order.RESUME, exchange, core));
     new WriteOffRoutes(core.lane().number(), core.recovery().writeOffs(), core.acts())
         .addTo(routes);
-    new BrakeRoutes(core.settings(), core.batches(), core.acts()).addTo(routes);
+    new BrakeRoutes(core.settings(), core.batches(), core.acts(), core::boardNow).addTo(routes);
+    new StopRoutes(core.lane(), core.settings(), core.batches(), core.acts()).addTo(routes);
     routes
         .taking(Act.REASON)
         .post(

@@ -20,6 +20,9 @@ METRICS = {
     "term": "raft_term",
     "logged": 'log_decisions_total{result="issued"}',
     "open": "log_payouts_in_hand",
+    "window_bytes": "http_instant_limit_bytes",
+    "in_window_bytes": "http_instant_bytes",
+    "file_room": "log_file_room_rows",
     "transfers": "bank_transfers",
     "conflicts": 'http_responses_total{code="409"}',
 }

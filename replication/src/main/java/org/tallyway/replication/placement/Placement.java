@@ -49,6 +49,15 @@ public final class Placement {
   /** A replay that will be over within this many reviews is not worth another election. */
   private static final int SHORT_REPLAY_REVIEWS = 3;
 
+  /**
+   * A replica in another site would soon have to hand the lead back, and the payouts would meet a
+   * second cold leader. So it gets the lead only for a replay of this many.
+   */
+  private static final int LONG_REPLAY_REVIEWS = 15;
+
+  /** A replay moves in bursts, so one review cannot show that it is long. */
+  private static final int REVIEWS_OF_LONG_REPLAY = 3;
+
   private final String self;
   private final Supplier<List<String>> listed;
   private final World world;
@@ -66,6 +75,7 @@ public final class Placement {
   private List<Reading.Prospect> prospects = List.of();
   private boolean serving;
   private long unapplied = Long.MAX_VALUE;
+  private int reviewsOfLongReplay;
   private long retryAt;
   private long reviewedAt;
   private long unreviewedBytes;
@@ -182,6 +192,8 @@ public final class Placement {
     serving = toApply.isEmpty();
     long appliedLately = unapplied - toApply.orElse(0);
     unapplied = toApply.orElse(0);
+    reviewsOfLongReplay =
+        unapplied / LONG_REPLAY_REVIEWS > Math.max(0, appliedLately) ? reviewsOfLongReplay + 1 : 0;
     long now = world.loop().nanoTime();
     long sinceLast = Math.max(1, now - reviewedAt);
     reviewedAt = now;
@@ -267,6 +279,10 @@ public final class Placement {
                 survey,
                 successors.stream()
                     .filter(v -> isFit(survey, v) && survey.of(v).serving())
+                    .filter(
+                        v ->
+                            reviewsOfLongReplay >= REVIEWS_OF_LONG_REPLAY
+                                || survey.distance(self, v) < BETTER_PLACED_NANOS)
                     .toList())
             .filter(_ -> now - retryAt >= 0);
     if (ready.isPresent()) {

@@ -282,6 +282,29 @@ class PlacementTest {
     rig.assertAllHoldEverything();
   }
 
+  @Test
+  void afterARestartTheLeadStaysInItsSiteThroughAReplayOfASecond() {
+    var sites = new ThreeSites(24).settledIn(0);
+    Rig rig = sites.rig;
+    Life former = rig.awaitLeader();
+    // Only the former leader's site has the newest log, and that ends with a second's replay.
+    rig.await("a persist", () -> former.metric("persisted_index") >= former.metric("last_index"));
+    sites.run(1.4);
+    rig.isolate("n0", "n1");
+    sites.run(0.05);
+    rig.listed.forEach(rig::kill);
+    rig.heal();
+    for (String name : rig.listed) {
+      Life life = rig.start(name);
+      if (siteOf(name) == 0) {
+        life.whenOpened = tape -> tape.reads = slowReads(life);
+      }
+    }
+
+    assertThat(siteOf(sites.leader())).isZero();
+    rig.assertAllHoldEverything();
+  }
+
   /** One command's read after another's, each of 10 ms. */
   private static LongFunction<CompletableFuture<?>> slowReads(Life life) {
     Map<Long, CompletableFuture<Void>> reads = new HashMap<>();

@@ -255,6 +255,7 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [cores-in-use](cores-in-use.md) | Why polling went, and where the processor time goes now. |
 | [rounds](rounds.md) | The log runs one round at a time, which saves a quarter of the cores. |
 | [payday](payday.md) | What still made cash-outs wait for a file, stage by stage. |
+| [a-start-side-by-side](a-start-side-by-side.md) | A lane's start against its floor, what now overlaps, and why profiles gain nothing even on spare cores. |
 | [short-restarts](short-restarts.md) | Where a restart's seconds go, why warm-ups come later, and why the cache has no profiles. |
 | [long-queues](long-queues.md) | A payout does not age while its bank takes those before it, and says when it should leave. |
 | [sharing-a-bank](sharing-a-bank.md) | Who gets a bank's next turn under its rate limit, and where a backed-up bank's payouts wait. |

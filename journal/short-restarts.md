@@ -22,7 +22,7 @@ Seconds until the banks executed at the full rate again, which includes about ha
 The host took time from the fourth run, but the fifth agrees with it.
 
 **The guess was that profiles would win.** In an earlier trial they had halved a cold gateway's cost for each payment. But they start the compilers earlier and on more methods, and a restart is short of nothing but processor time.
-Their training also took 140 s of it, which is more than the whole build. The code is in [experiments](../experiments/profiled-cache/README.md). They were not tried with a machine for each node, where spare cores might repay them.
+Their training also took 140 s of it, which is more than the whole build. The code is in [experiments](../experiments/profiled-cache/README.md). Spare cores [did not repay them](a-start-side-by-side.md#javas-settings) either.
 
 The last row shows what compiling costs. It is no option, since it never gets the fast hashing that a lasting load needs.
 

@@ -25,7 +25,7 @@ The columns give three runs each, in turn. The second has ZGC for the log, the l
 | Added p50; p99, ms | 34, 32, 30; 169, 122, 164 | 37, 32, 33; 166, 129, 143 |
 
 - **No stage of the log keeps a cash-out long behind the file.** Reads, syncs and commands are all short. The log's own pauses, of about 20 ms each second, are its tail.
-- **The long tail is the watches' pauses.** Every grant waits for a witness, and a watch had G1 even on a machine of its own. The four runs with long pauses are the four with a tail.
+- **The long tail is the watches' pauses.** Every grant waits for two watches, so either one's pause holds it, and a watch had G1 even on a machine of its own. The four runs with long pauses are the four with a tail.
 - **The file was held by its room.** A round counted as late from about 20 ms, which was the typical wait, so the room lay at its least. 700 rows in 35 ms is 20,000 a second.
 - **The typical wait is spread evenly,** at 3 to 6 ms for each hop whose sync takes under 1. The runs used about 20 of the 32 cores, starts included, so it is probably the wait for a processor.
 - Even in runs without long pauses, the p99 was over 120 ms, though under 1% of rounds took 100 ms to be claimed. The rest lies before the door or after the claim, where the banks and the generator are. It was not traced.
@@ -42,6 +42,39 @@ The columns give three runs each, in turn. The second has ZGC for the log, the l
 | A very late round cuts two thirds if a cut has already failed | At a third each time, a file took 2 s to give way across sites. | in a unit test: under 1 s |
 
 The second and third will cost cash-outs a few milliseconds while a file runs flat out.
+
+## Across sites
+
+These are means on 28 machines, before the changes above. At the target's load the leader's machine had 1.4 of 8 cores idle.
+
+| ms | 6,000 cash-outs and the file | 20,000 and the file | Floor |
+| --- | --- | --- | --- |
+| Until ids and accounts are read | 5 | 28 | 0 |
+| Until logged | 51 | 119 | 31 |
+| The ledger's commit | 48 | 44 | 31 |
+| The witness | 60 | 54 | 31 |
+| Until claimed | 220 | 264 | 93 |
+
+**The floor is three round trips, and not two,** since the second watch is in another site. With 6,000, about 60 ms lie in none of these steps: on the way to gateways and the ledger, of which some are far, and in a round's wait for its slowest row.
+
+### A backlog before the door
+
+At the target's load, cash-outs stood 9 to 12 s behind for two minutes, while the file kept 17,000 rows a second. Pushing back had bounded their wait inside to 264 ms, which the file's room took for nearly prompt.
+
+| How the log could know | Verdict |
+| --- | --- |
+| The bytes in flight, against the limit for all connections | Not built. A connection that has run out of streams uses little of its share, and would hide the others. |
+| **Most requests come when their own connection has used three quarters of its share** | Chosen. It works for any HTTP/2 caller that the window holds back. |
+| **The caller says so** | Chosen too. The machines did not show whether the window or the streams were the limit, and the Java client knows in both cases. |
+
+The file then gets one round at a time, and a third less room afterwards. In the simulator, across sites, with 5,000 cash-outs and a file of 4,000 a second, these are the 16 s from the start of an outage of 5 s:
+
+| | Cash-outs paid a second | Half waited, s | The file, a second |
+| --- | --- | --- | --- |
+| Without | 3,349 | 4.9 | 3,281 |
+| With | 4,775 | 3.0 | 1,063 |
+
+A calm run of 3,000 and 2,500 was the same with and without. A backlog that only followers see, or one of an HTTP/1.1 caller, is still not seen.
 
 ## Rejected, and wrong guesses
 

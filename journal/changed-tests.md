@@ -304,3 +304,13 @@ These are as strict: `BacklogTest`, `PlainPathTest`, `EndingOnceTest`, `Catching
 These were matched only by name, or by nobody else: `AdmissionTest` for `IntakeTest`, `RouteQueueTest` for parts of `LeavingTest`, `PlainPathTest` for `CopiesTest`, `StripePlacesTest`, and `AnswersAndEventsTest`'s claw-back.
 
 `RulingsTest` needed an event that only half of its seeds reached. It now presents every forgotten payment again until the person rules, with the same seeds and assertions. Seeds 1 to 16 all reach it.
+
+### Since then
+
+| Test | Now |
+| --- | --- |
+| `InFlightLimitTest` | Its limits of 200 and 250 ms are back. The two cases of a far ledger now tell the window the distance, and a flood across sites keeps the limit of 1,000. |
+| `FileRoomTest.longWaits…` | Its waits of 150, 200 and 70 ms and its 200 rounds are back, for a claim of one round trip. The longer ones are a second test, for a claim of three. |
+| `IssuingTest.beyondItsBound…` | **Still looser.** Distance is not the cause: the door bounds the rows that wait apart from those inside, so the third list is refused only in part. |
+| `StallsTest`, without the library | The outage is an ordinary test with the same limit. **Its engine is kinder,** since it follows [the guide's new rule](one-queue-at-the-engine.md#what-stands-in-the-way). |
+| `SenderTest.aLeaderThatSettlesNothing…` | `aGatewayThatSettlesNothing…` is its counterpart for gateways. A lane's leader that only says `overloaded` is still not left, since followers would relay to the same door. |

@@ -52,6 +52,35 @@ Then one burst on a calm lane earned the whole 4 MiB. After an outage the backlo
 
 **Cost.** Under lasting overload a request now stays up to 1 s in the node, where it stayed 200 ms. It would otherwise spend that time in the engine's queue, in the same order.
 
+### The aim follows the distance
+
+The aim of 400 ms was made for three sites, and applied in one too. It was the main reason why the simulator's calm lane fell from 9,000 a second to 7,500: *carrying* a load means that nobody waits 0.5 s, and a lane that is nearly full had a queue of almost that length inside.
+No work was added: a payout costs the full leader 104 to 116 µs. Of that, 8 to 16 are the counts' sweep, whose reads come in lumps.
+
+The aim is now 100 ms, plus ten round trips to the lane's quorum. Followers measure that too, so a new leader has it at once.
+
+| Aim in one site | Longest wait at 8,000; 8,500; 9,000 a second, s | A flood's longest stay in the model |
+| --- | --- | --- |
+| 400 ms | 0.58; not run; 0.88 | under 1 s |
+| **100 ms** | 0.36; 0.33; 0.51 | under 200 to 250 ms, as in 0.4.0 |
+
+After an outage of 5 s the lane catches up at 7,650 a second, which is nine tenths of 8,500. Why lists are 2 to 7% slower on real processes was not traced.
+
+### A path that grows longer
+
+With a site and its watch cut off, grants waited 300 to 630 ms for the board. The window took that for a queue, and learned otherwise only at its least. So on 28 idle machines the banks got 500 to 3,000 a second.
+`Shrinking` now checks whether a quarter less in flight has shortened the stay. If not, that stay is the path's, and the limit goes back up.
+
+| Paid a second | Before | Judged at a half | **Judged at three quarters** |
+| --- | --- | --- | --- |
+| The model, at 6,000: 200 ms become 500; 700 | 2,170; 1,770 | 4,840; 4,580 | 5,380; 4,970 |
+| The model, in one site: 20 ms become 200; 500 | 5,300; 4,230 | 5,620; 4,620 | 5,650; 4,230 |
+| The simulator, at 4,800: a site is cut, by seed | 3,030; 3,310 | 3,400 | 4,550; 4,520 |
+| The same: a ledger that is really ten times too slow | 3,200 | 3,200 | 3,070 |
+
+The site cut's longest stall only fell from 7.2 and 5.9 s to 5.6 and 5.9, and some cash-outs were now overtaken by 2 to 3 s. That was not traced.
+Comparing the stays that were seen failed: on a cold lane the first to leave have hardly stayed, so its queue passed for a path. The stay before is therefore worked out from the bytes held and the rate.
+
 ## What stands in the way
 
 With this door, on the 28 noisy machines, a backlog drained at only 9,000 a second, where the same lane had carried 28,000. That was not traced. One suspect is the window: if jitter alone brings the mean stay over 400 ms, it shrinks, and takes some seconds to learn the path.

@@ -66,6 +66,14 @@ The bound counts items. One in seconds would admit everything until the head was
 ## What stands in the way
 
 An engine without the library gets none of this. With a time limit of 3 s and a repeat at the next node, a frozen leader costs it 3.4 s at 4,800 a second, which is its own limit and little more.
-After an outage of 5 s it waits 8.4 to 10.6 s. Its requests use up their time in its own connections, reach the lane just before they are given up, and are sent again. No rule at the lane can see that.
+After an outage of 5 s it waited 8.4 to 10.6 s, against a limit of 6.9. Its requests used up their time in its own connections, reached the lane just before they were given up, and went to the back again.
+
+| Cure | Longest stall, s | Verdict |
+| --- | --- | --- |
+| The lane takes the whole backlog in | 13.3 | Rejected. Repeats of rows that have no slot yet are replicated too, and everything ends together. |
+| The same, with a queue inside that repeats join by id | | Not built. On paper it barely fits, since the lane cannot tell an old payout's second try from a young one's first. |
+| Answer `pending` at once under a backlog | | Not built. The oldest payout's third try still stands behind 3 s of others at the engine. |
+| The engine doubles its time limit after no answer | 7.0, 6.4 | |
+| **The same, with [a shorter queue inside](one-door.md#the-aim-follows-the-distance)** | 6.4, 6.6, 6.6, 6.3, 6.2 | Chosen, so the guide's rule changed. An engine that keeps a fixed limit of 3 s is not cured. |
 
 Each of a client's up to four threads has its own queue and connections, so the order holds within a thread, and only roughly between them.

@@ -21,6 +21,16 @@ class CatchingUpTest {
     assertThat(isCatchingUp(report, end)).isTrue();
   }
 
+  @Test
+  void aFileGivesWayToTheBacklogThoughThatWaitsAtTheEngine() {
+    double cashOuts = 5000;
+    Trial trial = Trial.of(cashOuts, Upset.OUTAGE, Duration.ofSeconds(16));
+
+    Report report = Runs.of(trial.besideFile(4000).acrossSites());
+
+    assertThat(report.paidPerSecond(true)).isGreaterThan(0.9 * cashOuts);
+  }
+
   /** At nine tenths a backlog takes most of a minute to go, so it is enough that it shrinks. */
   static boolean isCatchingUp(Report report, Duration end) {
     Duration firstPaid = Upset.OUTAGE.length.plus(LoadRun.BANK_TIME);

@@ -79,6 +79,7 @@ With a site and its watch cut off, grants waited 300 to 630 ms for the board. Th
 | The same: a ledger that is really ten times too slow | 3,200 | 3,200 | 3,070 |
 
 The site cut's longest stall only fell from 7.2 and 5.9 s to 5.6 and 5.9, and some cash-outs were now overtaken by 2 to 3 s. That was not traced.
+It is used only across sites. In one, it gained little, and misjudged a queue that three nodes shared: one took a wide window and starved the others, so an engine without the library waited up to 7.1 s for 6.6. That can still happen across sites.
 Comparing the stays that were seen failed: on a cold lane the first to leave have hardly stayed, so its queue passed for a path. The stay before is therefore worked out from the bytes held and the rate.
 
 ## What stands in the way

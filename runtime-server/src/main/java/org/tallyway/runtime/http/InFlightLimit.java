@@ -194,7 +194,8 @@ final class InFlightLimit {
 
   /** Gives the limit to go back to, if lowering it has proved to be no use, and otherwise 0. */
   private long judgeShrinking(long stayNanos, long passed, long spanNanos, long now) {
-    if (stayNanos <= targetNanos) {
+    // In one site the least limit comes within a second, and shows the path with fewer mistakes.
+    if (stayNanos <= targetNanos || queueNanos < 2 * NEAR_QUEUE.toNanos()) {
       shrinking = null;
       return 0;
     }

@@ -47,6 +47,10 @@ final class LeaderRelay implements Intake {
     byLane.forEach((lane, rows) -> request.send(call, lane, rows, WorkingLanes.MAX_HOPS));
   }
 
+  private boolean leads(int lane) {
+    return lane == own.number() && own.replica().leading();
+  }
+
   /** Used on its call's loop. */
   private final class Request {
     /** It is kept until the last bank has answered, though a row is seldom asked about again. */
@@ -71,10 +75,10 @@ final class LeaderRelay implements Intake {
         int[] places = Arrays.copyOfRange(all, from, Math.min(all.length, from + Admission.ROUND));
         Call round =
             call.with(call.step(), whole.rowsAt(places), new Try(this, lane, places, hopsLeft));
-        if (lane == own.number() && own.replica().leading()) {
+        if (leads(lane)) {
           door.admit(round);
         } else {
-          others.relay(lane, round);
+          others.relay(lane, round, () -> leads(lane));
         }
       }
     }

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResultJson;
 import org.tallyway.client.payout.PayoutJson;
@@ -76,10 +77,12 @@ final class RelayedRounds {
   }
 
   private final Leaders leaders;
+  private final Admission door;
 
   /** Starts serving other nodes' rounds. */
   RelayedRounds(Leaders leaders, Admission door) {
     this.leaders = leaders;
+    this.door = door;
     Loop loop = leaders.loop();
     leaders.serve(
         METHOD,
@@ -103,19 +106,29 @@ final class RelayedRounds {
         });
   }
 
-  /** Call it on the round's loop. */
-  void relay(int lane, Call round) {
-    leaders.callInParts(lane, METHOD, round.timeLeft(), new Asking(round));
+  /**
+   * Call it on the round's loop.
+   *
+   * @param leadsItself whether this node has become the lane's leader. Any thread may ask.
+   */
+  void relay(int lane, Call round, BooleanSupplier leadsItself) {
+    leaders.callInParts(lane, METHOD, round.timeLeft(), new Asking(round, leadsItself));
   }
 
-  private static final class Asking implements LeaderCalls.LongCall {
+  private final class Asking implements LeaderCalls.LongCall {
     private final Call round;
     private final Replies replies;
 
     /** The round's loop clears these, and the one that carries the call reads them. */
     private final BitSet open = new BitSet();
 
-    Asking(Call round) {
+    private final BooleanSupplier leadsItself;
+
+    /** Whether the last call had no rows, since they can go straight to this node's own door. */
+    private volatile boolean keptBack;
+
+    Asking(Call round, BooleanSupplier leadsItself) {
+      this.leadsItself = leadsItself;
       this.round = round;
       replies = new Replies(round);
       open.set(0, round.rows().size());
@@ -127,7 +140,8 @@ final class RelayedRounds {
 
     @Override
     public byte[] body() {
-      List<Integer> places = openRows();
+      keptBack = leadsItself.getAsBoolean();
+      List<Integer> places = keptBack ? List.of() : openRows();
       return new Offer(
               round.step(),
               round.origin(),
@@ -150,8 +164,13 @@ final class RelayedRounds {
           .loop()
           .execute(
               () -> {
+                // The reply may be an earlier leader's, even if the last call had no rows.
                 if (result instanceof RpcResult.Reply(byte[] body)) {
-                  read(Json.parse(body), otherCopy);
+                  readResults(Json.parse(body), otherCopy);
+                }
+                if (keptBack) {
+                  admitHere(otherCopy || result instanceof RpcResult.Unknown);
+                  return;
                 }
                 for (int row : openRows()) {
                   String id = round.rows().get(row).id();
@@ -163,16 +182,39 @@ final class RelayedRounds {
               });
     }
 
+    private void admitHere(boolean inDoubt) {
+      List<Integer> places = openRows();
+      var sink =
+          new ResultSink<Answer>() {
+            @Override
+            public void put(int index, Answer answer) {
+              tell(places.get(index), answer, inDoubt);
+            }
+
+            @Override
+            public void taken() {
+              places.forEach(replies::leave);
+            }
+          };
+      if (!places.isEmpty()) {
+        door.admit(round.with(round.step(), places.stream().map(round.rows()::get).toList(), sink));
+      }
+    }
+
     private void read(JsonValue part, boolean inDoubt) {
+      readResults(part, inDoubt);
+      if (part.bool(TAKEN)) {
+        openRows().forEach(replies::leave);
+      }
+    }
+
+    private void readResults(JsonValue part, boolean inDoubt) {
       for (JsonValue each : part.get(ListRequest.RESULTS).list()) {
         Answer answer =
             each.has(DECIDED)
                 ? new Answer.Decided(DecisionResultJson.read(each.get(DECIDED)))
                 : new Answer.Standing((PayoutResult.Logged) PayoutJson.read(each.get(STANDING)));
         tell(each.count(ROW), answer, inDoubt);
-      }
-      if (part.bool(TAKEN)) {
-        openRows().forEach(replies::leave);
       }
     }
 

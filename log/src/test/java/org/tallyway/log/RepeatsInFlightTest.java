@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -16,6 +18,7 @@ import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.runtime.flow.Urgency;
+import org.tallyway.runtime.http.ResultSink;
 
 /** A leader dies with a cash-out at a gateway, and the engine repeats it at the next. */
 class RepeatsInFlightTest {
@@ -113,6 +116,54 @@ class RepeatsInFlightTest {
         .filteredOn(slots -> slots.contains(issued.slot()))
         .hasSizeGreaterThan(10)
         .allMatch(slots -> slots.size() == 1);
+  }
+
+  @Test
+  void itWaitsForNoReadOfAFilesOrOfTheTakeovers() {
+    ledgerSays(PaymentOutcome.PAID);
+    rig.node(1).readersBusy = true;
+    rig.node(1).queries.pause();
+    send(1, Rig.decision("a"), 30);
+    rig.run(0.2);
+
+    assertThat(answer().isExecuted()).isTrue();
+  }
+
+  @Test
+  void repeatsHoldTheDoorOnlyWhileVeryManyAwaitTheLedger() {
+    ledgerSays(PaymentOutcome.PAID);
+    rig.gateway.takesNoQuestions = true;
+    assertThat(listsThatLeaveTheDoorAtOnce(80)).isEqualTo(64);
+    assertThat(results).isEmpty();
+
+    rig.gateway.takesNoQuestions = false;
+    rig.run(10);
+    assertThat(results).hasSize(80 * 256);
+    rig.gateway.takesNoQuestions = true;
+    assertThat(listsThatLeaveTheDoorAtOnce(80)).isEqualTo(64);
+  }
+
+  private int listsThatLeaveTheDoorAtOnce(int lists) {
+    var left = new AtomicInteger();
+    var sink =
+        new ResultSink<PayoutResult>() {
+          @Override
+          public void put(int row, PayoutResult result) {
+            results.add(result);
+          }
+
+          @Override
+          public void taken() {
+            left.incrementAndGet();
+          }
+        };
+    RigNode at = rig.node(1);
+    List<Decision> copies = Collections.nCopies(256, Rig.decision("a"));
+    for (int list = 0; list < lists; list++) {
+      at.core.payouts().pay(at.loop, copies, Urgency.INSTANT, Duration.ofSeconds(30), sink);
+    }
+    rig.run(0.2);
+    return left.get();
   }
 
   private void ledgerSays(PaymentOutcome outcome) {

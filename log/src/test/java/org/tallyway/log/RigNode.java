@@ -70,6 +70,10 @@ final class RigNode {
   SimulatedLoop loop;
   SimulatedLoop writers;
   SimulatedLoop queries;
+
+  /** Whether all reads but those for cash-outs' repeats wait for {@link #queries}. */
+  boolean readersBusy;
+
   LogCore core;
   private final Rig rig;
   final MemoryGroup group;
@@ -301,6 +305,7 @@ final class RigNode {
                 rig.gateway.forNode(),
                 loop,
                 loop,
+                task -> (readersBusy ? queries : loop).execute(task),
                 loop,
                 queries,
                 10_000),

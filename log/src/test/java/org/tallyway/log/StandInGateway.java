@@ -73,6 +73,7 @@ final class StandInGateway {
   boolean lacksFreezes;
   boolean mayLackReturns;
   boolean takesNoPayments;
+  boolean takesNoQuestions;
   boolean takesNoParking;
   boolean takesNoCancellations;
 
@@ -120,6 +121,8 @@ final class StandInGateway {
                   loop,
                   request ->
                       (takesNoPayments && request.path().equals(FrameAnswer.PATH))
+                              || (takesNoQuestions
+                                  && request.path().equals("/v1/payments/outcomes"))
                               || (takesNoCancellations
                                   && request.path().equals("/v1/cancellations"))
                           ? Optional.empty()

@@ -88,8 +88,8 @@ public final class Front {
                 lane,
                 world,
                 open,
-                new RepeatedPayouts(world, replicaLoop, lower.answers(), open, lower.refs(), slow)),
-            world.readers());
+                new RepeatedPayouts(
+                    world, replicaLoop, lower.answers(), open, lower.refs(), slow)));
     var door =
         new Admission(
             parts.workers(),

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.log.book.Ask;
@@ -46,6 +47,13 @@ final class RepeatedPayouts {
   /** A fault brings thousands of repeats, one or two to a request. */
   private static final int BEATS_BETWEEN_READS = 10;
 
+  /**
+   * Cash-outs' repeats leave the door at once while no more than these await the ledger's word. A
+   * new leader gets one for each that is at a bank, and its new cash-outs wait behind them all
+   * (journal/a-takeover-traced.md).
+   */
+  private static final int MOST_PAST_THE_DOOR = 1 << 14;
+
   /** {@code asked} says that this request has had the book record that they are to be paid. */
   private record Asking(Repeats.Lot lot, boolean asked) {}
 
@@ -65,7 +73,11 @@ final class RepeatedPayouts {
   private final OpenPayouts open;
   private final RefLookUp refs;
   private final SlowSteps slow;
-  private final Conveyor<Asking> lots;
+  private final Conveyor<Asking> cashOuts;
+  private final Conveyor<Asking> bulk;
+
+  /** The cash-outs among them that await the book or the ledger. */
+  private int unheard;
 
   RepeatedPayouts(
       PayoutWorld world,
@@ -82,19 +94,41 @@ final class RepeatedPayouts {
     this.open = open;
     this.refs = refs;
     this.slow = slow;
-    lots =
-        new Conveyor<Asking>(
-                world.loop(),
-                each -> each.lot().rows().size(),
-                MOST_TOGETHER,
-                READS_AT_ONCE,
-                this::read)
-            .at(new Pace(() -> BEATS_BETWEEN_READS, Admission.ROUND));
+    cashOuts = newConveyor();
+    bulk = newConveyor();
+  }
+
+  private Conveyor<Asking> newConveyor() {
+    return new Conveyor<Asking>(
+            world.loop(),
+            each -> each.lot().rows().size(),
+            MOST_TOGETHER,
+            READS_AT_ONCE,
+            this::read)
+        .at(new Pace(() -> BEATS_BETWEEN_READS, Admission.ROUND));
   }
 
   /** Any thread. */
   void answer(Repeats.Lot lot) {
-    world.loop().execute(() -> lots.add(new Asking(lot, false)));
+    world.loop().execute(() -> add(new Asking(lot, false)));
+  }
+
+  private void add(Asking asking) {
+    Repeats.Lot lot = asking.lot();
+    if (!lot.call().urgency().instant()) {
+      bulk.add(asking);
+      return;
+    }
+    cashOuts.add(asking);
+    unheard += lot.rows().size();
+    // A crowd comes gathered into calls. A lone one is not worth a hand-over and a relay's message.
+    if (unheard <= MOST_PAST_THE_DOOR && lot.call().rows().size() > 1) {
+      lot.call().loop().dispatch(() -> lot.rows().forEach(row -> lot.replies().leave(row.place())));
+    }
+  }
+
+  private void countOut(Repeats.Lot lot, int rows) {
+    unheard -= lot.call().urgency().instant() ? rows : 0;
   }
 
   private void read(List<Asking> all, Runnable returned) {
@@ -104,12 +138,13 @@ final class RepeatedPayouts {
             .map(row -> row.at().slot())
             .toList();
     long readAt = world.loop().nanoTime();
+    Executor readers = world.readersFor(all.getFirst().lot().call().priority());
     CompletableFuture.supplyAsync(lane.replica()::awaitCurrent, replicaLoop)
         .thenCompose(current -> current)
         .thenCompose(
             current ->
                 current
-                    ? lane.readBook(book -> read(book, slots), (_, read) -> read, world.readers())
+                    ? lane.readBook(book -> read(book, slots), (_, read) -> read, readers)
                     : CompletableFuture.completedFuture(Optional.empty()))
         .thenCompose(
             booked -> {
@@ -125,7 +160,12 @@ final class RepeatedPayouts {
                         () ->
                             booked.ifPresentOrElse(
                                 found -> sort(all, found, readAt),
-                                () -> all.forEach(each -> fail(each.lot(), each.asked())))));
+                                () -> all.forEach(this::failUnread))));
+  }
+
+  private void failUnread(Asking asking) {
+    countOut(asking.lot(), asking.lot().rows().size());
+    fail(asking.lot(), asking.asked());
   }
 
   private Booked read(StoredBook book, List<Long> slots) {
@@ -163,6 +203,7 @@ final class RepeatedPayouts {
           unasked.add(row);
         }
       }
+      countOut(lot, unasked.size());
       ask(lot.with(unasked));
       boolean hasTime = lot.call().timeLeft().compareTo(Gateways.QUERY_PATIENCE) >= 0;
       (hasTime ? patient : hurried).add(Map.entry(lot, known));
@@ -201,7 +242,7 @@ final class RepeatedPayouts {
         .thenAcceptAsync(
             outcome -> {
               if (outcome instanceof Outcome.Applied) {
-                lots.add(new Asking(lot, true));
+                add(new Asking(lot, true));
               } else {
                 fail(lot, outcome instanceof Outcome.Unknown);
               }
@@ -226,6 +267,7 @@ final class RepeatedPayouts {
   }
 
   private void heard(Repeats.Lot lot, List<Known> rows, Iterator<Payout> heard, long readAt) {
+    countOut(lot, rows.size());
     List<Heard> ended = new ArrayList<>();
     List<Heard> going = new ArrayList<>();
     List<Heard> followers = new ArrayList<>();

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -63,9 +64,16 @@ final class Repeats {
     this.others = others;
   }
 
+  Executor readersOf(Call call) {
+    return world.readersFor(call.priority());
+  }
+
   /** Gives the batches that can be had, by their first slots. Call it on a reader. */
   void batchesOf(
-      LaneStore store, Collection<Placement> places, Consumer<Map<Long, LeafBatch>> then) {
+      Call call,
+      LaneStore store,
+      Collection<Placement> places,
+      Consumer<Map<Long, LeafBatch>> then) {
     Map<Long, Placement> wanted = new LinkedHashMap<>();
     places.forEach(at -> wanted.putIfAbsent(at.batchStart(), at));
     Map<Long, LeafBatch> found = new ConcurrentHashMap<>();
@@ -75,7 +83,7 @@ final class Repeats {
           () ->
               open.batchOf(at.slot())
                   .or(() -> store.read(() -> stored.holding(store, at, world.operator()))),
-          world.readers(),
+          readersOf(call),
           batch -> {
             batch.ifPresent(its -> found.put(at.batchStart(), its));
             if (left.decrementAndGet() == 0) {
@@ -106,7 +114,7 @@ final class Repeats {
   /** No repeat gets the whole receipt of a decision that is withheld. */
   private void giveReceipts(Lot lot) {
     List<Long> slots = lot.rows().stream().map(row -> row.at().slot()).toList();
-    lane.readBook(book -> book.get(slots), (_, known) -> known, world.readers())
+    lane.readBook(book -> book.get(slots), (_, known) -> known, readersOf(lot.call()))
         .thenAccept(
             known -> {
               Iterator<Optional<Tracked>> each = known.orElse(List.of()).iterator();

@@ -53,8 +53,7 @@ final class Round {
       Screening screening,
       Sequencer sequencer,
       Departures departures,
-      Repeats repeats,
-      Executor readers) {}
+      Repeats repeats) {}
 
   private final World world;
   private final Call call;
@@ -303,7 +302,7 @@ final class Round {
       return;
     }
     int[] places = placesOf(rows);
-    Executor readers = world.readers();
+    Executor readers = world.repeats().readersOf(call);
     readers.execute(
         () -> {
           Moment now = store.ids().now();
@@ -331,7 +330,7 @@ final class Round {
     }
     answer(barred, NoReceiptResults::barred);
     if (!known.isEmpty()) {
-      world.repeats().batchesOf(store, known.values(), batches -> compare(known, batches));
+      world.repeats().batchesOf(call, store, known.values(), batches -> compare(known, batches));
     }
     return free;
   }

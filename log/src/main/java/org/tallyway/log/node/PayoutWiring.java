@@ -66,6 +66,7 @@ final class PayoutWiring {
     Duration maxAge =
         Duration.ofSeconds(
             config.limit(Limit.PAYOUT_MAX_AGE_S, PayoutRules.USUAL_MAX_AGE.toSeconds()));
+    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
     return new PayoutWorld(
         operator,
         new PayoutRules(Instant::now, PayoutRules.USUAL_FIRST_TRY, maxAge),
@@ -73,8 +74,8 @@ final class PayoutWiring {
         context.newLoop("log-payouts"),
         context.newLoop("log-dispatch"),
         readers,
-        context.newWorkers(
-            "log-query", Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8)),
+        context.newWorkers("log-repeat", threads),
+        context.newWorkers("log-query", threads),
         Math.toIntExact(
             config.limit(
                 Limit.PAYMENTS_IN_HAND, Runtime.getRuntime().maxMemory() / HEAP_BYTES_FOR_PAYOUT)));

@@ -135,6 +135,7 @@ final class PracticeLane {
             pair.newLoop("dispatch"),
             readers,
             readers,
+            readers,
             IN_HAND);
     StoredObjects objects =
         StoredObjects.localOnly(

@@ -41,6 +41,7 @@ final class LogPayouts {
         life.newLoop(),
         life.newLoop(),
         readers,
+        readers,
         life.newWorker(),
         life.sizes.payoutsInHand());
   }

@@ -143,6 +143,7 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [one-busy-connection](one-busy-connection.md) | Other loops help one busy connection. |
 | [a-busy-leader-stays](a-busy-leader-stays.md) | One fault makes one change of leader. |
 | [a-starved-leader](a-starved-leader.md) | What tells a sick machine from an overloaded lane. |
+| [a-takeover-traced](a-takeover-traced.md) | Where the seconds go after a frozen leader and a cut site. |
 | [a-warm-successor](a-warm-successor.md) | A follower practises on a real lane of its own. |
 | [one-replica-absent](one-replica-absent.md) | A lane of five goes on after a power cut though one replica stays down. |
 | [the-same-machine](the-same-machine.md) | A rebooted replica proves that it is the same machine, and skips the wait for a copy. |

@@ -69,13 +69,25 @@ record Salvage(List<OrderLink> links, long lost, boolean whole, boolean hasFreez
       Optional<Counted> onBoard,
       Map<String, Copy> copies,
       Pins pins) {
-    // A resumption of this shard's own has already dealt with all that came before it.
-    Optional<Counted> counted =
-        onBoard.map(
-            note ->
-                note.mark().generation() < history.generation()
-                    ? new Counted(note.mark(), own.head())
-                    : note);
+    if (onBoard.isEmpty() || onBoard.get().mark().generation() >= history.generation()) {
+      return upTo(own, history, onBoard, copies, pins);
+    }
+    // The last resumption was void. Another copy may have confirmed orders since, and its links
+    // do not follow this shard's.
+    Counted rival = onBoard.get();
+    Salvage since =
+        upTo(own, history, Optional.of(new Counted(rival.mark(), own.head())), copies, pins);
+    boolean hasFreezes =
+        own.has(rival.head().last()) || own.head().freezes() == rival.head().freezes();
+    return new Salvage(since.links, since.lost, false, since.hasFreezes && hasFreezes);
+  }
+
+  private static Salvage upTo(
+      OrderChain own,
+      History history,
+      Optional<Counted> counted,
+      Map<String, Copy> copies,
+      Pins pins) {
     List<Copy> current =
         copies.values().stream()
             .filter(copy -> !copy.fetched.isEmpty())

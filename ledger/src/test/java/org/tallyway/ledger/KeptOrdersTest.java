@@ -472,6 +472,52 @@ class KeptOrdersTest extends WitnessedShard {
     }
   }
 
+  /**
+   * A site is copied with its watches, and resumed as it loses the board. The original then runs
+   * again, which voids that, and confirms an order. It is lost for good, so the copy is resumed
+   * once more.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"cancellation", "freeze"})
+  void aVoidResumptionHidesNoOrderThatTheOriginalConfirmedAfterIt(String order) {
+    record("before", "");
+    pause();
+    backup = group.copy(outside);
+    assertThat(claim(1)).isEqualTo(GRANTED);
+    pause();
+    Runnable original = snapshotOfTheSite();
+    start(backup);
+    assertRolledBack();
+    awaitStillness();
+    down.addAll(MemoryBoard.NAMES);
+    post("/v1/shard/resume", "{\"reserved_windows\": [1]}");
+    pause();
+    Runnable copy = snapshotOfTheSite();
+
+    original.run();
+    down.clear();
+    pause();
+    if (order.equals("cancellation")) {
+      assertThat(cancel(2)).isEqualTo(CANCELLED);
+    } else {
+      offer(FREEZE);
+    }
+    pause();
+
+    copy.run();
+    assertRolledBack();
+    awaitStillness();
+    post("/v1/shard/resume", "{\"reserved_windows\": [1]}");
+    pause();
+
+    if (order.equals("cancellation")) {
+      ruleNotExecuted(2);
+      assertThat(claim(2)).isEqualTo(CANCELLED);
+    } else {
+      assertThat(claim(LATER_SLOT)).isNotEqualTo(GRANTED);
+    }
+  }
+
   /** Shows the shard only the calls that a watch of that release makes. */
   private void startWatchOfRelease040(String name) {
     startWatch(name, disk(name), rpc -> new Withholding(rpc, "ledger.keepOrders"));

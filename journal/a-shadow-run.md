@@ -32,3 +32,12 @@ It is a `Provider` under the rules for banks with keys, since asking twice is as
 `differences` takes the old system's whole table and not its look-ups, since only that shows what the old system paid and Tallyway never heard of, or what both paid.
 
 A statement's saved totals are checked field by field by both verifiers, so they stay as they were, and only what people read is split.
+
+## Figures
+
+One run each, on four busy cores that also ran the cluster and a compiler, where any command took about 1.5 s to start. The mirror was the Python example.
+
+| Rows | `import` | `differences` |
+| --- | --- | --- |
+| 10 | 2.7 s | |
+| 20,000 | 16 s | 3.3 s |

@@ -45,5 +45,8 @@ Every total was checked. These are the median and the worst of 8 first pages of 
 | --- | --- | --- | --- | --- |
 | 46 and 141 ms | 34 and 75 ms | 29 and 49 ms | 202 and 301 ms | 246 and 371 ms |
 
+While a compiler ran too, their commands took 1.1 to 1.5 s for the lists, 2.4 s for the search and 3.8 s for the batches, where a plain search's took 0.9 s without it.
+`relay` posted a backlog of 20,010 events in 0.9 s, after a start of 2.3 s.
+
 The lanes were read in 438 s, and the one joining thread ended 142 s later. Half of its stack samples were in the scan for an item's followers, which opens an iterator over every level of the store.
 So the first eight followers are now kept in the item's own record. A batch of millions that is cancelled at once still puts the lists minutes behind, during which they answer 503.

@@ -29,3 +29,8 @@ A joint statement is saved as one ordinary statement a line, so both verifiers c
 An empty statement is amber on the page, and says `NOTHING FOUND` in a terminal. Its exit code stays 0, since it is complete, and programs rely on that.
 
 The route works on a thread of its own, takes four requests at once, and gives no link before its record in the audit feed would outlast a restore.
+
+## Figures
+
+One run each with 15 banks, on four busy cores that also ran the cluster and a compiler. The route took 9 ms for one account, and 1.6 s and 9 MB for 10,000. `passbooks` took 1.5 s and 5.1 s.
+`statement` took 2.6 s for a link of 15 passbooks, and 1.1 s for one.

@@ -134,7 +134,7 @@ class AdoptionTest {
     assertThat(cluster.run("statement", "--passbook", linkOfCy(cluster)).expect(0).out())
         .contains(
             "Total executed by the bank: pay 25.00 EUR.",
-            "on the platform's word. Total executed by the bank: pay 3.00 EUR.",
+            "Total paid outside Tallyway, on the platform's word: pay 3.00 EUR.",
             "Still held: 0.00 EUR.");
   }
 
@@ -148,6 +148,7 @@ class AdoptionTest {
     String app = cluster.run("token", "create", "app", "--scopes=passbook").out().strip();
     assertThat(Web.post(runningLog(cluster), "/v1/passbooks", reader, order).status())
         .isEqualTo(403);
+    assertThat(Web.post(runningLog(cluster), "/v1/passbooks", app, "[").status()).isEqualTo(400);
     JsonValue made = Web.post(runningLog(cluster), "/v1/passbooks", app, order).json();
     assertThat(cluster.run("audit-events").out())
         .containsPattern("\"app\".*\"make_passbooks\".*\"cy\"");

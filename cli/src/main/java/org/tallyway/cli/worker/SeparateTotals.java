@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import org.tallyway.client.statement.StatementEntry;
 import org.tallyway.client.statement.Totals;
 
@@ -34,9 +33,8 @@ final class SeparateTotals {
   }
 
   List<String> lines(SortedMap<String, Optional<BigInteger>> heldAtMost) {
-    List<String> lines = new ArrayList<>(Words.totals(real.rows(), new TreeMap<>()));
-    Words.totals(outside.rows(), new TreeMap<>())
-        .forEach(line -> lines.add("Apart from that, " + OUTSIDE + ". " + line));
+    List<String> lines = new ArrayList<>(Words.sums(real.rows(), Words::outcome));
+    lines.addAll(Words.sums(outside.rows(), outcome -> outcome.code() + " " + OUTSIDE));
     Words.stillHeld(heldAtMost).forEach(lines::add);
     return lines;
   }

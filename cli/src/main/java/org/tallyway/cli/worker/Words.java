@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.tallyway.client.statement.StatementEntry;
 import org.tallyway.client.statement.Totals;
@@ -124,12 +125,7 @@ final class Words {
   }
 
   /** What was executed, and then a line for each other outcome. */
-  static List<String> totals(Verdict verdict) {
-    return totals(verdict.totals(), verdict.heldAtMost());
-  }
-
-  static List<String> totals(
-      List<Totals.Row> rows, SortedMap<String, Optional<BigInteger>> heldAtMost) {
+  static List<String> sums(List<Totals.Row> rows, Function<PaymentOutcome, String> inWords) {
     Map<PaymentOutcome, List<String>> sums =
         new TreeMap<>(
             Comparator.<PaymentOutcome, Boolean>comparing(its -> its != PaymentOutcome.PAID)
@@ -146,13 +142,12 @@ final class Words {
                           + " came back)"
                       : ""));
     }
-    Stream<String> lines =
-        sums.entrySet().stream()
-            .map(
-                sum ->
-                    "Total %s: %s."
-                        .formatted(outcome(sum.getKey()), String.join(", ", sum.getValue())));
-    return Stream.concat(lines, stillHeld(heldAtMost)).toList();
+    return sums.entrySet().stream()
+        .map(
+            sum ->
+                "Total %s: %s."
+                    .formatted(inWords.apply(sum.getKey()), String.join(", ", sum.getValue())))
+        .toList();
   }
 
   /**
@@ -192,7 +187,7 @@ final class Words {
     return outcome(entry.outcome()) + partBack(entry).map(part -> ", and " + part).orElse("");
   }
 
-  private static String outcome(PaymentOutcome outcome) {
+  static String outcome(PaymentOutcome outcome) {
     return switch (outcome) {
       case PAID -> "executed by the bank";
       case NOT_SENT -> "not sent to the bank";

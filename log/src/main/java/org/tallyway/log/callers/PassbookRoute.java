@@ -22,6 +22,7 @@ import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonException;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.store.Act;
 
@@ -63,7 +64,7 @@ public final class PassbookRoute {
     }
     byte[] body = call.body();
     call.after(
-        CompletableFuture.supplyAsync(() -> make(body), worker)
+        CompletableFuture.supplyAsync(() -> makeOrRefuse(body), worker)
             .thenCompose(made -> record(call, made).thenApply(_ -> made.answer()))
             .whenComplete((_, _) -> places.release()),
         call::respond);
@@ -80,6 +81,14 @@ public final class PassbookRoute {
             Json.writeList(out, PassbookOrder.WORKERS, made.workers(), JsonGenerator::writeString);
           }
         });
+  }
+
+  private Made makeOrRefuse(byte[] body) {
+    try {
+      return make(body);
+    } catch (JsonException | InvalidException malformed) {
+      throw Problem.badRequest(String.valueOf(malformed.getMessage()));
+    }
   }
 
   private Made make(byte[] body) {

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import org.tallyway.client.records.DatedOutcome;
 import org.tallyway.client.records.LoggedDecision;
 import org.tallyway.protocol.decision.Decision;
@@ -67,16 +66,16 @@ record LinkedRowTable(KeyValue store, int lane) {
   }
 
   Optional<Page> after(long number) {
-    var found = new AtomicReference<Optional<Page>>(Optional.empty());
+    List<Page> found = new ArrayList<>();
     store.scan(
         Table.LINKED_ROWS.key(lane, number + 1),
         Table.LINKED_ROWS.key(lane, Long.MAX_VALUE),
         (_, value) -> {
           var in = new Decoder(value);
-          found.set(Optional.of(new Page(in.number(), in.list(value.length, LinkedRow::decode))));
+          found.add(new Page(in.number(), in.list(value.length, LinkedRow::decode)));
           return false;
         });
-    return found.get();
+    return found.stream().findFirst();
   }
 
   /** The number of the last page, or 0. */

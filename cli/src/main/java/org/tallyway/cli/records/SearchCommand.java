@@ -111,6 +111,7 @@ public final class SearchCommand extends RecordsCommand {
   private long limit = Long.MAX_VALUE;
 
   @Override
+  @SuppressWarnings("SystemConsoleNull") // From JDK 25 it is null again where there is no terminal.
   void ask(RecordQueries records) {
     PayoutSearch search = subject();
     search = from == null ? search : search.from(time("--from", from));

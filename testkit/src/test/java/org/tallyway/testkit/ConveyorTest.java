@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.runtime.flow.Conveyor;
 import org.tallyway.runtime.flow.Pace;
 
@@ -88,6 +89,26 @@ class ConveyorTest {
   })
   void spacingShortensTheWaitOverALongWayOnly(
       int roundTripMillis, int spacedLimit, int most, long leastMicros, long mostMicros) {
+    feedSpaced(roundTripMillis, spacedLimit);
+    clock.runFor(Duration.ofSeconds(1));
+
+    assertThat(mostInFlight).isBetween(4, most);
+    assertThat(waitsMicros.stream().mapToLong(wait -> wait).max().orElseThrow())
+        .isBetween(leastMicros, mostMicros);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {120, 600})
+  void batchesSpreadOverATripThatOutlastsTheirSpacing(int roundTripMillis) {
+    feedSpaced(roundTripMillis, 32);
+    clock.runFor(Duration.ofSeconds(3));
+    waitsMicros.clear();
+    clock.runFor(Duration.ofSeconds(3));
+
+    assertThat(waitsMicros).isNotEmpty().allMatch(wait -> wait < roundTripMillis * 1000L / 10);
+  }
+
+  private void feedSpaced(int roundTripMillis, int spacedLimit) {
     var conveyor =
         new Conveyor<Long>(
                 loop,
@@ -105,10 +126,5 @@ class ConveyorTest {
                 })
             .spacedUpTo(spacedLimit);
     loop.every(Duration.ofNanos(100_000), () -> conveyor.add(loop.nanoTime()));
-    clock.runFor(Duration.ofSeconds(1));
-
-    assertThat(mostInFlight).isBetween(4, most);
-    assertThat(waitsMicros.stream().mapToLong(wait -> wait).max().orElseThrow())
-        .isBetween(leastMicros, mostMicros);
   }
 }

@@ -16,9 +16,6 @@ import org.tallyway.runtime.Loop;
 public final class Conveyor<T> {
   private static final long SPACING_NANOS = Duration.ofMillis(2).toNanos();
 
-  /** No distance takes this long, but a slow disk does. */
-  private static final long SLOW_TRIP_NANOS = Duration.ofSeconds(1).toNanos();
-
   /** Takes a batch away, and runs {@code returned} once, on the loop, when it is dealt with. */
   public interface Carrier<T> {
     void carry(List<T> batch, Runnable returned);
@@ -60,8 +57,8 @@ public final class Conveyor<T> {
   }
 
   /**
-   * Lets further batches leave 2 ms apart, up to {@code limit} in flight. Otherwise, over a long
-   * way, every item would wait for much of an earlier batch's trip.
+   * Lets further batches leave evenly, and at least 2 ms apart, up to {@code limit} in flight.
+   * Otherwise, over a long way, every item would wait for much of an earlier batch's trip.
    */
   public Conveyor<T> spacedUpTo(int limit) {
     spacedLimit = limit;
@@ -159,8 +156,7 @@ public final class Conveyor<T> {
     long tripNanos = loop.nanoTime() - leftAt;
     farAway = tripNanos > 2 * SPACING_NANOS;
     // Otherwise all would leave together, and later items wait a whole trip for one to return.
-    spacingNanos =
-        tripNanos > SLOW_TRIP_NANOS ? tripNanos / Math.max(1, spacedLimit) : SPACING_NANOS;
+    spacingNanos = Math.max(SPACING_NANOS, tripNanos / Math.max(1, spacedLimit));
     inFlight--;
     scheduleDeparture();
   }

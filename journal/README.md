@@ -151,6 +151,7 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [resuming-beside-the-original](resuming-beside-the-original.md) | A shard is resumed only once the board shows that no other copy of it has a lease. |
 | [lending-stripes-places](lending-stripes-places.md) | The ledger lends Stripe's places to any number of gateways. |
 | [lending-a-banks-rate](lending-a-banks-rate.md) | The few gateways at work borrow a bank's rate limit. |
+| [idle-gateways](idle-gateways.md) | Idle gateways doze; what a payment costs at a gateway and at the ledger. |
 | [warm-reserves](warm-reserves.md) | Gateways that the work would move to get a few real rows; and what else a cut site cost. |
 
 ## An old log

@@ -32,5 +32,14 @@ On the real machines a payment cost 170 µs warm, and each had about 3 cores to 
 
 The leader cannot tell two distant sites apart, and need not. Every replica orders the gateways alike, with machines in turn, and turns first to the near ones among the first 24. So those are the ones to warm.
 
+`ColdGatewaysTest` pins a watch in each site, and leaves each gateway a tenth of a core during the cut. These are the longest stalls of seeds 1 and 2:
+
+| Cash-outs and file, a second | Without reserves, s | With, s |
+| --- | --- | --- |
+| 2,000 and 1,000, as in the test | 2.4, 12.3 | 3.0, 2.5 |
+| 3,000 and 3,000 | 4.2, 11.4 | 3.8, 3.9 |
+
+Why seed 1 needs none was not traced. A trial with real processes on four shared cores was too overloaded to show anything.
+
 **The price.** While they warm, the reserves take up to about 240 more requests and claims a second; afterwards 23. The first cash-out that a cold reserve gets may be some tenths of a second late.
 With no file, 6,000 cash-outs a second need an hour to give each 5,000 requests. A new leader does not know who is warm, and warms them again.

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.simulator.cluster.Cluster;
 import org.tallyway.simulator.cluster.Host;
@@ -23,6 +24,8 @@ public enum Upset {
   STARVED_LANE(60_000, 60_000),
   /** The site of the lane's leader, with a third of every role, is cut off for 10 s. */
   SITE_CUT(10_000, 700),
+  /** The same, while each gateway has a tenth of a core, as where dozens share a machine. */
+  CROWDED_SITE_CUT(10_000, 700),
   /** The lane is without power for 1 s, and its processes take 2 s to start. */
   POWER_CUT(3_000, 3_500),
   /** The whole lane stands still for 5 s. */
@@ -40,6 +43,7 @@ public enum Upset {
   /** The same, once it has been paid. */
   LATE_REPEATS(5_000, 5_000);
 
+  private static final double OF_OTHER_GATEWAYS = 0.9;
   private static final double SLOWNESS = 10;
   private static final double WITHHELD = 0.4;
 
@@ -71,6 +75,13 @@ public enum Upset {
       case STARVED_LEADER -> List.of(machines.starve(leader, WITHHELD));
       case STARVED_LANE -> lane.stream().map(host -> machines.starve(host, WITHHELD)).toList();
       case SITE_CUT -> cut(cluster, Set.copyOf(machines.sites().around(leader.name())));
+      case CROWDED_SITE_CUT ->
+          Stream.concat(
+                  cluster.hosts().stream()
+                      .filter(host -> host.node().role() == Role.GATEWAY)
+                      .map(host -> machines.starve(host, OF_OTHER_GATEWAYS)),
+                  SITE_CUT.strike(cluster, machines, leader).stream())
+              .toList();
       case POWER_CUT -> {
         lane.forEach(machines::cutPower);
         yield lane.stream().<Runnable>map(host -> host::start).toList();

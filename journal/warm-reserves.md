@@ -21,6 +21,8 @@ One that was claimed and never left also needs leave to be sent again, with its 
 **The wrong guess was that cold gateways were the main cause.** In the simulator, reserves by themselves changed nothing while the witness was missing: 9.1 and 7.0 s without, and 7.8 and 7.1 s with. Its gateways are a tenth busy, so five times that does not fill them.
 On the real machines a payment cost 170 µs warm, and each had about 3 cores to spare, so there cold code alone would be too much for 24,000 a second.
 
+With all of these cures, a third watch, and other changes to the log, two runs on 28 machines stalled for 4.7 and 8.4 s; the second also had other settings for Java's compiler. **The goal of 2.5 s is missed.** In the first, the log's successor spent 3 s compiling.
+
 ## Reserves
 
 | Option | Verdict |

@@ -96,6 +96,30 @@ The first two and the last are kinder, and the third is harsher. They were chang
 
 **So it is still too kind to a new leader,** by about a factor of two, since it has no price for code that must be compiled again.
 
+## The corrections, checked against real processes
+
+The figures are from [a traced takeover](a-takeover-traced.md) and [the real day](where-the-time-goes.md).
+
+| Correction | Real | Verdict |
+| --- | --- | --- |
+| Later copies of an entry cost 20 ns a byte. | Sending took 1.4 cores for 456 Mbit/s, which is 25 ns. | Sound. |
+| The library gathers 5. | It gathers 100, and the scale is 20. | Sound. |
+| Code warms between 25,000 and 75,000 uses. | A row was still 1.4 times as dear from the 31,000th to the 57,000th. | About right. |
+| A successor that has practised starts at 1.5 times the price. | 2.7 times, and 5 with the compilers. | **Too kind.** |
+
+The check also found a fault. A path is known by its method, and a follower's answers use the same one as a leader's appends. So the price of a new row, which is half of a payout's, was warm in every follower.
+
+| At 6,400 a second, one seed | Frozen leader, s | Cut site, s |
+| --- | --- | --- |
+| The limit of `StallsTest.aCashOutWaitsLittleLonger…` | 2.6 | 2.9 |
+| As the test runs | 0.9 | 1.2 |
+| Starting at 3 times the price | 0.8 | 1.5 |
+| At 5 times | 1.1 | 2.9 |
+| At 3 times, and with new rows cold | **3.9** | **8.7** |
+
+Real machines gave 2.7 to 4.4 s for a frozen leader. **So that test and `SitesTest` show only that the rules would meet their limits with a nearly warm successor.** They keep their prices, since they still guard those rules.
+`COLD_SUCCESSOR` has the measured ones, but leaves a follower's own work warm. It stalls for 3.1 s, and its test is expected to fail.
+
 ## Wrong guesses
 
 - **One price for all bytes.** At 65 ns, a receipt in JSON cost half a first try at each end. A stop of 5 s at half load then took 50 s and seven elections, against 8 s on real processes. Raft's bytes now carry the price of a new row.

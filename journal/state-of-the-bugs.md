@@ -74,7 +74,7 @@ The same command, on 32 cores, three times for each build in turn. Each run chec
 | 940054 | [A rollback beside a lost watch paid twice](bugs/lone-witness-lost-beside-a-rollback.md). |
 | 950019 `--freezes` | [A freeze that no lane had was lost](bugs/leaderless-freeze-lost-in-a-rollback.md). |
 | 970024 `--liar` | [A client waited 2 s for a dead board node](repairs-that-gave-up-early.md). |
-| 770050 `--cheats`, 770032 `--files` | Open, and not traced. They were 2 of 1,100 new seeds at 9a157e4b, 100 in each of eleven modes. In the first, a new bond's first window both releases a withheld leaf and reuses an ordinal. |
+| 770050 `--cheats`, 770032 `--files` | Both are fixed: see [the bond](an-excluded-window-costs-its-bond.md) and [the file bank](a-file-bank-in-the-simulator.md). They were 2 of 1,100 new seeds at 9a157e4b, 100 in each of eleven modes. In the first, a new bond's first window both releases a withheld leaf and reuses an ordinal. |
 | 920097 `--site` | [The simulator copied a folder that it had removed](bugs/simulator-copied-an-emptied-disk.md). |
 
 ## Failures with no known cause

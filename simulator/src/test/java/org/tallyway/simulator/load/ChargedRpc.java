@@ -25,6 +25,9 @@ final class ChargedRpc implements Rpc {
 
   private record Place(String method, Leg leg) {}
 
+  /** A leader's appends and a follower's answers are both sent here. */
+  static final Object RAFT_SENDS = new Place("raft.message", Leg.ASKS);
+
   /**
    * The first copy of an entry that a leader sends pays for all that the leader does to its rows.
    */

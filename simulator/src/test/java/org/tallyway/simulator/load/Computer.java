@@ -45,6 +45,12 @@ final class Computer implements Platform, ChargedLoop.Cores {
     }
   }
 
+  void beAsColdAsMeasured() {
+    if (role == Role.LOG) {
+      warmth.beAsMeasured();
+    }
+  }
+
   @Override
   public void run(Runnable task, Runnable paid) {
     processors.owe(meter.run(task, bill, warmth), paid);

@@ -84,6 +84,10 @@ final class Machines implements Taps {
     return () -> its.withhold(0);
   }
 
+  void makeSuccessorsAsColdAsMeasured() {
+    computers.forEach(Computer::beAsColdAsMeasured);
+  }
+
   void cutPower(Host host) {
     sockets.cutPower(host.name());
     host.crash(true);

@@ -1,6 +1,7 @@
 package org.tallyway.simulator.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
@@ -69,6 +70,15 @@ class StallsTest {
             .findFirst();
 
     assertThat(stalling).isEmpty();
+  }
+
+  /** Expected to fail: its practice leaves a successor three times too slow for its backlog. */
+  @Test
+  void aCashOutWaitsLittleForASuccessorAsColdAsARealOne() {
+    Duration stall = atHighLoad(Upset.COLD_SUCCESSOR).longestStall();
+
+    assertThatThrownBy(() -> assertThat(stall).isLessThan(limit(Upset.COLD_SUCCESSOR, HIGH_SHARE)))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -13,6 +13,9 @@ final class Warmth {
   /** What is left of that in a log replica that has practised on a lane of its own. */
   private static final double COLDEST_AFTER_PRACTICE = 1.5;
 
+  /** A successor's first second on real machines (journal/a-takeover-traced.md). */
+  private static final double COLDEST_AS_MEASURED = 3;
+
   /** Compilers that share the core with a backlog bring no gain for the first third of these. */
   private static final double USES_TO_WARM = 75_000;
 
@@ -24,6 +27,12 @@ final class Warmth {
 
   void practise() {
     coldest = COLDEST_AFTER_PRACTICE;
+  }
+
+  /** Its answers as a follower have warmed no work on new rows, and practice has gained less. */
+  void beAsMeasured() {
+    coldest = COLDEST_AS_MEASURED;
+    uses.remove(new Path(Work.MESSAGE, ChargedRpc.RAFT_SENDS));
   }
 
   /** Counts uses of a path, and gives what its price is multiplied by. */

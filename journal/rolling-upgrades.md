@@ -37,7 +37,7 @@ The model has one group and no gateways. A gateway stores nothing new until it h
 
 `scripts/build-later-release` makes a release with the next peer version, whose lanes store a command that this one cannot decode. `UpgradeTest` rolls it in, out and in, cuts `finish` short, kills both leaders around it, and wakes a gateway that slept through it.
 
-`scripts/outage-figures roll` times the same under load.
+`scripts/outage-figures roll` times the same under load. It has run only on four crowded cores, so no stall has been measured yet.
 
 ## Peers from before 0.4.0
 

@@ -152,16 +152,19 @@ class ResumedCopyTest {
     }
 
     void redraw(SplittableRandom fate) {
-      for (Set<String> hidden : List.of(hiddenFromOriginal, hiddenFromCopy)) {
-        hidden.clear();
-        int[] counts = hidden == hiddenFromCopy ? new int[] {0, 0, 3, 6} : new int[] {0, 1, 6, 6};
-        fate.ints(1, NAMES.size())
-            .distinct()
-            .limit(counts[fate.nextInt(counts.length)])
-            .forEach(seat -> hidden.add(NAMES.get(seat)));
-      }
+      hide(hiddenFromOriginal, fate, 0, 1, 6, 6);
+      hide(hiddenFromCopy, fate, 0, 0, 3, 6);
       board.unanswered.clear();
       board.unanswered.addAll(fate.nextBoolean() ? REPLICAS : List.of());
+    }
+
+    /** Hides one of these numbers of nodes, and never the liar. */
+    private static void hide(Set<String> hidden, SplittableRandom fate, int... counts) {
+      hidden.clear();
+      fate.ints(1, NAMES.size())
+          .distinct()
+          .limit(counts[fate.nextInt(counts.length)])
+          .forEach(seat -> hidden.add(NAMES.get(seat)));
     }
 
     boolean copyServes() {

@@ -113,7 +113,8 @@ class UpgradeTest {
   @Test
   void theNextReleaseIsRolledInAndOutAndInAgainAndFinishedAmongKills() throws Exception {
     Path built = Cluster.ROOT.resolve("e2e/target/release-later");
-    new Shell(Cluster.ROOT.resolve("scripts/build-later-release"), Cluster.ROOT.resolve("e2e/target"))
+    new Shell(
+            Cluster.ROOT.resolve("scripts/build-later-release"), Cluster.ROOT.resolve("e2e/target"))
         .run(built.toString())
         .expect(0);
     var load = foundUnderLoad(Cluster.LAUNCHER);

@@ -13,7 +13,7 @@ public final class RecentBatches {
   /** A window is filled for about a second. */
   private static final int WINDOWS_KEPT = 30;
 
-  /** About 20 MB, and twice the cash-outs that are at their banks at the design load. */
+  /** About 12 MB, and twice the cash-outs that are at their banks at the design load. */
   private static final int LEAVES_KEPT = 1 << 17;
 
   private final LinkedHashMap<Long, LeafBatch> oldestFirst = new LinkedHashMap<>();

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +28,6 @@ import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.sandbox.cluster.LocalNode;
 import org.tallyway.sandbox.cluster.Shell;
-import org.tallyway.sandbox.cluster.Throwaway;
 
 /** A platform's first week, on two lanes, one of which loses its leader. */
 class AdoptionTest {
@@ -43,7 +43,10 @@ class AdoptionTest {
   void aPlatformListsItsWorkAndRunsInShadow() throws Exception {
     try (Cluster cluster = Cluster.up("--index", "--gateways", "1", "--lanes", "2")) {
       listWork(cluster);
-      int port = Throwaway.freePorts();
+      int port;
+      try (var free = new ServerSocket(0, 0, InetAddress.getLoopbackAddress())) {
+        port = free.getLocalPort();
+      }
       writeOld(cluster, "");
       var command =
           new ProcessBuilder(

@@ -74,6 +74,7 @@ After an outage of 5 s it waited 8.4 to 10.6 s, against a limit of 6.9. Its requ
 | The same, with a queue inside that repeats join by id | | Not built. On paper it barely fits, since the lane cannot tell an old payout's second try from a young one's first. |
 | Answer `pending` at once under a backlog | | Not built. The oldest payout's third try still stands behind 3 s of others at the engine. |
 | The engine doubles its time limit after no answer | 7.0, 6.4 | |
-| **The same, with [a shorter queue inside](one-door.md#the-aim-follows-the-distance)** | 6.4, 6.6, 6.6, 6.3, 6.2 | Chosen, so the guide's rule changed. An engine that keeps a fixed limit of 3 s is not cured. |
+| **The same, with [a shorter queue inside](one-door.md#the-aim-follows-the-distance)** | 6.2 to 6.6, in 7 runs | Chosen, so the guide's rule changed. An engine that keeps a fixed limit of 3 s is not cured. |
+| **The same, with relayed answers in bytes and not JSON** | 6.2 to 6.5, in 12 | Chosen. The leader's bytes for a payout fell from 1,130 to 925. By itself it took 0.12 s off the mean of 8 seeds. |
 
 Each of a client's up to four threads has its own queue and connections, so the order holds within a thread, and only roughly between them.

@@ -1,18 +1,13 @@
 package org.tallyway.log.intake;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.tallyway.client.log.DecisionResult;
-import org.tallyway.client.log.DecisionResultJson;
-import org.tallyway.client.payout.PayoutJson;
-import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Origin;
+import org.tallyway.log.intake.RelayedAnswers.Told;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.Decoder;
@@ -21,10 +16,7 @@ import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
-import org.tallyway.runtime.http.ListRequest;
 import org.tallyway.runtime.http.ResultSink;
-import org.tallyway.runtime.json.Json;
-import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.rpc.LeaderCalls;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcRequest;
@@ -38,10 +30,6 @@ import org.tallyway.runtime.rpc.RpcResult;
 final class RelayedRounds {
   private static final RpcMethod METHOD = RpcMethod.of("log.round", Role.LOG);
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
-  private static final String TAKEN = "taken";
-  private static final String ROW = "row";
-  private static final String DECIDED = "decided";
-  private static final String STANDING = "standing";
 
   /** {@code places} names each row in the answers. */
   record Offer(
@@ -155,7 +143,7 @@ final class RelayedRounds {
 
     @Override
     public void heard(byte[] part, boolean otherCopy) {
-      round.loop().execute(() -> read(Json.parse(part), otherCopy));
+      round.loop().execute(() -> read(parse(part), otherCopy));
     }
 
     @Override
@@ -166,7 +154,7 @@ final class RelayedRounds {
               () -> {
                 // The reply may be an earlier leader's, even if the last call had no rows.
                 if (result instanceof RpcResult.Reply(byte[] body)) {
-                  readResults(Json.parse(body), otherCopy);
+                  readResults(parse(body), otherCopy);
                 }
                 if (keptBack) {
                   admitHere(otherCopy || result instanceof RpcResult.Unknown);
@@ -201,21 +189,19 @@ final class RelayedRounds {
       }
     }
 
-    private void read(JsonValue part, boolean inDoubt) {
+    private RelayedAnswers parse(byte[] part) {
+      return RelayedAnswers.parse(part, row -> round.rows().get(row).id());
+    }
+
+    private void read(RelayedAnswers part, boolean inDoubt) {
       readResults(part, inDoubt);
-      if (part.bool(TAKEN)) {
+      if (part.taken()) {
         openRows().forEach(replies::leave);
       }
     }
 
-    private void readResults(JsonValue part, boolean inDoubt) {
-      for (JsonValue each : part.get(ListRequest.RESULTS).list()) {
-        Answer answer =
-            each.has(DECIDED)
-                ? new Answer.Decided(DecisionResultJson.read(each.get(DECIDED)))
-                : new Answer.Standing((PayoutResult.Logged) PayoutJson.read(each.get(STANDING)));
-        tell(each.count(ROW), answer, inDoubt);
-      }
+    private void readResults(RelayedAnswers part, boolean inDoubt) {
+      part.answers().forEach(each -> tell(each.row(), each.answer(), inDoubt));
     }
 
     /** Two leaders may answer the same row. */
@@ -232,8 +218,6 @@ final class RelayedRounds {
 
   /** Sends what has gathered once a loop turn. */
   private static final class Serving implements ResultSink<Answer> {
-    private record Told(int row, Answer answer) {}
-
     private final Loop loop;
     private final RpcRequest request;
     private final List<Integer> places;
@@ -271,12 +255,7 @@ final class RelayedRounds {
     }
 
     private void send() {
-      byte[] part =
-          Json.object(
-              out -> {
-                out.writeBooleanField(TAKEN, taken);
-                Json.writeList(out, ListRequest.RESULTS, unsent, Serving::write);
-              });
+      byte[] part = new RelayedAnswers(taken, unsent).toBytes();
       unsent.clear();
       taken = false;
       due = false;
@@ -286,22 +265,6 @@ final class RelayedRounds {
       } else {
         request.replyInPart(part);
       }
-    }
-
-    private static void write(JsonGenerator out, Told told) throws IOException {
-      out.writeStartObject();
-      out.writeNumberField(ROW, told.row());
-      switch (told.answer()) {
-        case Answer.Decided(DecisionResult result) -> {
-          out.writeFieldName(DECIDED);
-          DecisionResultJson.write(out, result);
-        }
-        case Answer.Standing(PayoutResult.Logged payout) -> {
-          out.writeFieldName(STANDING);
-          PayoutJson.write(out, payout);
-        }
-      }
-      out.writeEndObject();
     }
   }
 }

@@ -22,7 +22,7 @@ import org.tallyway.protocol.wire.Wire;
  * to its header's root, so only the signature is left to check, once for each header.
  */
 public final class PublicPart implements Wire {
-  static final String PREFIX = "tw1.";
+  public static final String PREFIX = "tw1.";
 
   static final int MAX_PATH = 8;
 

@@ -304,6 +304,7 @@ These are as strict: `BacklogTest`, `PlainPathTest`, `EndingOnceTest`, `Catching
 These were matched only by name, or by nobody else: `AdmissionTest` for `IntakeTest`, `RouteQueueTest` for parts of `LeavingTest`, `PlainPathTest` for `CopiesTest`, `StripePlacesTest`, and `AnswersAndEventsTest`'s claw-back.
 
 `RulingsTest` needed an event that only half of its seeds reached. It now presents every forgotten payment again until the person rules, with the same seeds and assertions. Seeds 1 to 16 all reach it.
+Its test of an unheard cancellation needed one to be drawn at the right time. Its engine now cancels every receipt, under two more seeds.
 
 ### Since then
 

@@ -33,9 +33,11 @@ class RulingsTest {
         .doesNotContainKeys("a shard may lack cancellations", "a shard may lack freezes");
   }
 
-  @Test
-  void aCancellationThatOnlyTheFeedShowedOutlastsARulingOfNotExecuted() {
-    Simulation.Result result = Simulation.runPlanted(1, new UnheardCancellations(), RUN, _ -> {});
+  @ParameterizedTest(name = "seed {0}")
+  @ValueSource(longs = {1, 2, 3})
+  void aCancellationThatOnlyTheFeedShowedOutlastsARulingOfNotExecuted(long seed) {
+    Simulation.Result result =
+        Simulation.runPlanted(seed, new UnheardCancellations(), RUN, _ -> {});
 
     assertThat(result.breaches()).isEmpty();
     assertThat(result.counts()).containsKey("cancellation outlasted a ruling");
@@ -67,7 +69,8 @@ class RulingsTest {
    * Until the rollback, the engine's cancellations arrive and get no answer, and its payments do
    * not arrive. From then until the rulings are over, only its payments arrive.
    */
-  private static final class UnheardCancellations extends ForgottenPayments {
+  private static final class UnheardCancellations extends ForgottenPayments
+      implements Simulation.CancellingAll {
     private boolean rolledBack;
     private boolean ruled;
 

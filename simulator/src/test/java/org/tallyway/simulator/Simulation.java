@@ -98,6 +98,9 @@ public final class Simulation {
     default void begin(Cluster cluster, Dice dice, Journal journal) {}
   }
 
+  /** A planted run whose engine cancels every receipt. */
+  interface CancellingAll extends Defect {}
+
   /** A run in which the usual bank has idempotency keys in place of fences. */
   interface WithKeys extends Defect {}
 
@@ -290,7 +293,16 @@ public final class Simulation {
   }
 
   static Result runPlanted(long seed, Defect defect, Duration time, Consumer<String> trace) {
-    return run(seed, defect, trace, run -> run.work(time, USUAL_PAUSE_MILLIS, () -> {}));
+    return run(
+        seed,
+        defect,
+        trace,
+        run -> {
+          if (defect instanceof CancellingAll) {
+            run.engine.cancelEveryReceipt();
+          }
+          run.work(time, USUAL_PAUSE_MILLIS, () -> {});
+        });
   }
 
   private static Result run(

@@ -74,6 +74,11 @@ public final class Engine {
     onReceipt = listener;
   }
 
+  /** From now on it also cancels each receipt as it comes, which is otherwise left to chance. */
+  public void cancelEveryReceipt() {
+    onReceipt = receipt -> present(receipt, true);
+  }
+
   /** Sends a few new decisions. */
   public void decideSome() {
     List<Decision> batch =

@@ -243,12 +243,30 @@ class StopsTest {
         "{'worker': 'a\\n', 'reason': 'x'}",
         "{'worker': 7, 'reason': 'x'}",
         "{'account': ' - ', 'reason': 'x'}",
+        "{'account': 'IBAN NL91ABNA0417164300', 'reason': 'x'}",
+        "{'account': 'iban: nl91 abna 0417 1643 00', 'reason': 'x'}",
+        "{'account': 'NL91ABNA0417164301', 'reason': 'x'}",
+        "{'account': 'NL91-ABNA-0417-1643-0', 'reason': 'x'}",
         "{'worker': 'a', 'reason': 'x', 'expires_at_ms': 1800}",
         "{'worker': 'a', 'reason': 'x', 'bank': 'b'}"
       })
   void anOrderThatCouldStopNobodyIsRefused(String order) {
     assertThat(call("POST", Stop.PATH, OPERATOR, order).status()).isEqualTo(400);
     assertThat(standing()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "NL91-ABNA-0417-1643-00",
+        "nl91 abna 0417 1643 00",
+        "de12maria.fischer@example.com",
+        "de12ab34-0c1d-4e2f-8a3b-5c6d7e8f9a0b "
+      })
+  void aSoundIbanOrATokenThatBeginsLikeOneCanBeStopped(String account) {
+    ok("POST", Stop.PATH, "{'account': '%s', 'reason': 'x'}".formatted(account));
+
+    assertThat(standing()).extracting(Stop::subject).containsExactly(Stop.Subject.account(account));
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.tallyway.log.brakes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import org.tallyway.log.clearing.Stops;
 import org.tallyway.log.state.Lane;
 import org.tallyway.protocol.crypto.Domain;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Ibans;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.http.Caller;
@@ -98,6 +100,16 @@ public record StopRoutes(Lane lane, SettingsExchange settings, Batches batches, 
         || (subject.isAccount() ? Stops.plain(name) : name).isEmpty()) {
       throw Problem.badRequest("No decision can have that '" + subject.kind() + "'.");
     }
+    Optional<String> slip = subject.isAccount() ? slipIn(name.strip()) : Optional.empty();
+    if (slip.isPresent()) {
+      throw Problem.badRequest("Nothing is stopped, since " + slip.get() + ".");
+    }
+  }
+
+  /** One word may be a bank's own token, which only looks like an IBAN once it is made plain. */
+  private static Optional<String> slipIn(String account) {
+    return Ibans.faultOf(Stops.plain(account))
+        .filter(_ -> account.contains(" ") || Ibans.faultOf(account).isPresent());
   }
 
   private void makeRoom(Stops stops) {

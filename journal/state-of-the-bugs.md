@@ -75,6 +75,7 @@ The same command, on 32 cores, three times for each build in turn. Each run chec
 | 950019 `--freezes` | [A freeze that no lane had was lost](bugs/leaderless-freeze-lost-in-a-rollback.md). |
 | 970024 `--liar` | [A client waited 2 s for a dead board node](repairs-that-gave-up-early.md). |
 | 770050 `--cheats`, 770032 `--files` | Both are fixed: see [the bond](an-excluded-window-costs-its-bond.md) and [the file bank](a-file-bank-in-the-simulator.md). They were 2 of 1,100 new seeds at 9a157e4b, 100 in each of eleven modes. In the first, a new bond's first window both releases a withheld leaf and reuses an ordinal. |
+| 1 `--load 1200 --file 4000 --apart --watches 3 --fault SITE_CUT` | Open, and not traced. At 25bc4f6a, some cash-outs that came as the cut healed were answered unpaid, and paid over 2 s late, so `SitesTest` failed. Later changes of timing hide it. [A guess at the cause](a-takeover-traced.md#a-cut-site). |
 | 920097 `--site` | [The simulator copied a folder that it had removed](bugs/simulator-copied-an-emptied-disk.md). |
 
 ## Failures with no known cause

@@ -603,13 +603,17 @@ class GatewayLinkTest {
   @ParameterizedTest
   @EnumSource(names = {"INSTANT", "BULK"})
   void aFewGatewaysUseMostOfABanksRateLimit(Priority priority) {
-    assertThat(paidPerSecondThrough(6, priority)).isGreaterThan(LIMIT / 2);
+    assertThat(paidPerSecondThrough(6, priority))
+        .isGreaterThan(LIMIT / 2)
+        .isLessThanOrEqualTo(LIMIT);
   }
 
   @ParameterizedTest
   @EnumSource(names = {"INSTANT", "BULK"})
   void hundredsOfGatewaysUseMostOfABanksRateLimit(Priority priority) {
-    assertThat(paidPerSecondThrough(300, priority)).isGreaterThan(LIMIT / 2);
+    assertThat(paidPerSecondThrough(300, priority))
+        .isGreaterThan(LIMIT / 2)
+        .isLessThanOrEqualTo(LIMIT);
   }
 
   /** Offers 1,000 rows a second, bulk ones only while the link has room for them. */

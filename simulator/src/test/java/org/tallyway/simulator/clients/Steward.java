@@ -60,8 +60,11 @@ public final class Steward {
   private final Loop loop;
   private final HttpClient http;
   private final Set<SlotId> settledFromStatement = new HashSet<>();
+
+  /** The shards that an order has stopped, until they serve again. */
+  private final Set<Integer> forced = new HashSet<>();
+
   private long startedAt;
-  private boolean forced;
   private boolean ruling;
 
   /**
@@ -99,6 +102,7 @@ public final class Steward {
                       state -> {
                         consider(replica, state, answer.has(ShardState.STILL_SINCE));
                         if (state == ShardState.SERVING) {
+                          forced.remove(replica.node().group());
                           seeTo(replica, ShardState.Doubts.read(answer));
                         }
                       }));
@@ -124,7 +128,7 @@ public final class Steward {
   private void consider(Host leader, ShardState state, boolean still) {
     if (state == ShardState.ROLLED_BACK) {
       journal.check(
-          forced || leader.wasRolledBack(),
+          forced.contains(leader.node().group()) || leader.wasRolledBack(),
           Promise.PROGRESS,
           () -> leader + " stopped with no rollback");
       if (still) {
@@ -134,7 +138,7 @@ public final class Steward {
         && loop.nanoTime() - startedAt > WAIT_BEFORE_FORCE.toNanos()
         && hosts(Role.WATCH).stream().allMatch(Host::hasLostADisk)) {
       // The first order only stops it.
-      forced = true;
+      forced.add(leader.node().group());
       resume(leader);
     } else if (state == ShardState.SERVING && ruling) {
       send(Request.get(leader.node().url(), "/health", PERIOD), its -> vouchIfAsked(leader, its));

@@ -18,8 +18,8 @@ public final class LoadOptions {
   @Option(names = "--file", paramLabel = "RATE", description = "Add a payday file of this rate.")
   double file;
 
-  @Option(names = "--plain", description = "Send the cash-outs without the client library.")
-  boolean plain;
+  @Option(names = "--sender", description = "Of the cash-outs: one of ${COMPLETION-CANDIDATES}.")
+  Trial.Sender sender = Trial.Sender.LIBRARY;
 
   @Option(names = "--bound", description = "Have the library refuse cash-outs while so many wait.")
   int mostWaiting = Integer.MAX_VALUE;
@@ -40,7 +40,14 @@ public final class LoadOptions {
   public Simulation.Result run(long seed, Consumer<String> trace) {
     var trial =
         new Trial(
-            cashOuts, file, plain, mostWaiting, upset, Duration.ofSeconds(seconds), apart, watches);
+            cashOuts,
+            file,
+            sender,
+            mostWaiting,
+            upset,
+            Duration.ofSeconds(seconds),
+            apart,
+            watches);
     LoadRun.Ended ended = LoadRun.run(seed, trial, trace);
     ended
         .report()

@@ -176,8 +176,13 @@ public final class LoadRun {
     Trust trust = cluster.deployment().trust();
     Machines.Engine engine = machines.engine(CASH_OUTS_HOST);
     Payer payer =
-        trial.plain()
-            ? new PlainPayer(engine.multiplexed(), trust.nodes(Role.LOG), dice.split(), payouts)
+        trial.sender() != Trial.Sender.LIBRARY
+            ? new PlainPayer(
+                engine.multiplexed(),
+                trust.nodes(Role.LOG),
+                dice.split(),
+                payouts,
+                trial.sender() == Trial.Sender.DOUBLING)
             : new LibraryPayer(engine, trust, dice.random().split(), payouts)
                 .bounded(trial.mostWaiting());
     atRandom(

@@ -18,10 +18,12 @@ import org.tallyway.simulator.Dice;
 
 /**
  * An engine that knows only the guide's rule: on {@code retry}, {@code unknown}, an error or no
- * answer, it sends the same decision again, to the next log node, and after no answer it waits
- * twice as long. It speaks HTTP/2, in order.
+ * answer, it sends the same decision again, to the next log node. It speaks HTTP/2, in order.
+ *
+ * @param doubling whether it waits twice as long after no answer
  */
-record PlainPayer(HttpClient http, List<Node> logs, Dice dice, Payouts payouts) implements Payer {
+record PlainPayer(HttpClient http, List<Node> logs, Dice dice, Payouts payouts, boolean doubling)
+    implements Payer {
   /** It is the least stall that this engine sees when a node falls silent. */
   static final Duration TIMEOUT = Duration.ofSeconds(3);
 
@@ -55,7 +57,7 @@ record PlainPayer(HttpClient http, List<Node> logs, Dice dice, Payouts payouts) 
           } else {
             Node next = logs.get((logs.indexOf(node) + 1) % logs.size());
             Duration nextTimeout =
-                result instanceof HttpResult.Answered
+                !doubling || result instanceof HttpResult.Answered
                     ? timeout
                     : Collections.min(List.of(timeout.multipliedBy(2), LONGEST_TIMEOUT));
             http.loop()

@@ -10,7 +10,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.tallyway.simulator.load.Trial.Sender;
 
 /** What one fault may cost a lane that carries about 8,000 cash-outs a second when it is calm. */
 class StallsTest {
@@ -77,8 +79,7 @@ class StallsTest {
   void aCashOutWaitsLittleForASuccessorAsColdAsARealOne() {
     Duration stall = atHighLoad(Upset.COLD_SUCCESSOR).longestStall();
 
-    assertThatThrownBy(() -> assertThat(stall).isLessThan(limit(Upset.COLD_SUCCESSOR, HIGH_SHARE)))
-        .isInstanceOf(AssertionError.class);
+    stillFails(() -> assertThat(stall).isLessThan(limit(Upset.COLD_SUCCESSOR, HIGH_SHARE)));
   }
 
   @Test
@@ -101,19 +102,25 @@ class StallsTest {
 
   @Test
   void anEngineWithoutTheLibraryWaitsLittleLongerThanItsOwnTimeLimit() {
-    assertPlainEngineIsPrompt(Upset.FROZEN_LEADER);
+    assertPlainEngineIsPrompt(Sender.PLAIN, Upset.FROZEN_LEADER);
+  }
+
+  /** Expected to fail: its requests run out of time in its own queue, and each is sent again. */
+  @Test
+  void anEngineWithoutTheLibraryWaitsLittleLongerThanAnOutageLasts() {
+    stillFails(() -> assertPlainEngineIsPrompt(Sender.PLAIN, Upset.OUTAGE));
   }
 
   @Test
-  void anEngineWithoutTheLibraryWaitsLittleLongerThanAnOutageLasts() {
-    assertPlainEngineIsPrompt(Upset.OUTAGE);
+  void anEngineThatDoublesItsTimeLimitWaitsLittleLongerThanAnOutageLasts() {
+    assertPlainEngineIsPrompt(Sender.DOUBLING, Upset.OUTAGE);
   }
 
   /** It cannot know of a fault before its own time limit, and then pauses. */
-  private static void assertPlainEngineIsPrompt(Upset upset) {
+  private static void assertPlainEngineIsPrompt(Sender sender, Upset upset) {
     double share = 0.6;
     Report report =
-        Runs.of(Trial.of(share * CAPACITY, upset, Duration.ofSeconds(8)).withPlainEngine());
+        Runs.of(Trial.of(share * CAPACITY, upset, Duration.ofSeconds(8)).sentBy(sender));
 
     Duration blind = PlainPayer.TIMEOUT.plus(PlainPayer.LONGEST_PAUSE).minus(upset.floor);
     assertThat(report.longestStall())
@@ -129,5 +136,9 @@ class StallsTest {
   static Duration limit(Upset upset, double shareOfCapacity) {
     long repeatsNanos = (long) (LoadRun.BANK_TIME.toNanos() * shareOfCapacity * MOST_WORK);
     return upset.floor.plusNanos(repeatsNanos).plus(MARGIN);
+  }
+
+  private static void stillFails(ThrowingCallable rightResult) {
+    assertThatThrownBy(rightResult).isInstanceOf(AssertionError.class);
   }
 }

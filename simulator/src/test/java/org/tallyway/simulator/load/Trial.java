@@ -6,7 +6,7 @@ import org.tallyway.simulator.cluster.Deployment;
 /**
  * What one run under load does. Rates are those of a real lane: see {@link Work#SCALE}.
  *
- * @param plain whether the cash-outs' engine does without the client library
+ * @param sender the cash-outs' engine
  * @param mostWaiting the library's bound on its queue of cash-outs. One that is refused is dropped.
  * @param loadAfter for how long the load stays on from the start of the fault
  * @param sitesApart whether the three {@link Sites} are 30 ms apart
@@ -14,34 +14,49 @@ import org.tallyway.simulator.cluster.Deployment;
 public record Trial(
     double cashOutsPerSecond,
     double filePerSecond,
-    boolean plain,
+    Sender sender,
     int mostWaiting,
     Upset upset,
     Duration loadAfter,
     boolean sitesApart,
     int watches) {
 
+  public enum Sender {
+    LIBRARY,
+    /** A {@link PlainPayer} whose time limit is fixed, as the guide of 0.4.0 allowed. */
+    PLAIN,
+    /** One that doubles its limit after no answer, as the guide asks now. */
+    DOUBLING
+  }
+
   /** Cash-outs alone, through the library. */
   public static Trial of(double perSecond, Upset upset, Duration loadAfter) {
     return new Trial(
-        perSecond, 0, false, Integer.MAX_VALUE, upset, loadAfter, false, Deployment.USUAL_WATCHES);
+        perSecond,
+        0,
+        Sender.LIBRARY,
+        Integer.MAX_VALUE,
+        upset,
+        loadAfter,
+        false,
+        Deployment.USUAL_WATCHES);
   }
 
   public Trial besideFile(double perSecond) {
     return new Trial(
-        cashOutsPerSecond, perSecond, plain, mostWaiting, upset, loadAfter, sitesApart, watches);
+        cashOutsPerSecond, perSecond, sender, mostWaiting, upset, loadAfter, sitesApart, watches);
   }
 
   public Trial acrossSites() {
     return new Trial(
-        cashOutsPerSecond, filePerSecond, plain, mostWaiting, upset, loadAfter, true, watches);
+        cashOutsPerSecond, filePerSecond, sender, mostWaiting, upset, loadAfter, true, watches);
   }
 
   public Trial withAWatchInEachSite() {
     return new Trial(
         cashOutsPerSecond,
         filePerSecond,
-        plain,
+        sender,
         mostWaiting,
         upset,
         loadAfter,
@@ -50,7 +65,18 @@ public record Trial(
   }
 
   public Trial withPlainEngine() {
+    return sentBy(Sender.PLAIN);
+  }
+
+  public Trial sentBy(Sender other) {
     return new Trial(
-        cashOutsPerSecond, filePerSecond, true, mostWaiting, upset, loadAfter, sitesApart, watches);
+        cashOutsPerSecond,
+        filePerSecond,
+        other,
+        mostWaiting,
+        upset,
+        loadAfter,
+        sitesApart,
+        watches);
   }
 }

@@ -45,8 +45,9 @@ class ProxyTest {
   static void up() throws Exception {
     cluster = Cluster.empty();
     port = Throwaway.freePorts();
-    String found = "init sandbox --hosts %s --replicas 3 --gateways 1 --port %d";
-    cluster.run(found.formatted(HOST, port).split(" ", -1)).expect(0);
+    String found =
+        "init sandbox --hosts %s --replicas 3 --gateways 1 --port %d".formatted(HOST, port);
+    cluster.run(found.split(" ", -1)).expect(0);
     List<Node> secured = new ArrayList<>(cluster.trust().nodes(Role.LOG));
     secured.addAll(cluster.trust().nodes(Role.WATCH));
     for (Path file : Frozen.find(cluster.dir(), "trust\\.json")) {
@@ -155,13 +156,10 @@ class ProxyTest {
 
   private static void setDelay(int millis) {
     String fault =
-        "{\"bank\": \"bank-3\", \"mode\": \"up\", \"median_ms\": %1$d, \"p98_ms\": %1$d}";
+        "{\"bank\": \"bank-3\", \"mode\": \"up\", \"median_ms\": %1$d, \"p98_ms\": %1$d}"
+            .formatted(millis);
     Web.Reply reply =
-        Web.post(
-            cluster.url(Role.BANK),
-            "/v1/faults",
-            cluster.token(Token.SANDBOX),
-            fault.formatted(millis));
+        Web.post(cluster.url(Role.BANK), "/v1/faults", cluster.token(Token.SANDBOX), fault);
     assertThat(reply.status()).as(reply.body()).isEqualTo(200);
   }
 
@@ -210,10 +208,8 @@ class ProxyTest {
 
   private List<String> asking(ReverseProxy proxy, String from, String claimed, int times) {
     URI audit = proxy.forWorkers().resolve("/v1/audit");
-    String options =
-        "--cacert %s --interface %s -H X-Forwarded-For:%s -o /dev/null -w %s %s#[1-%d]";
     return List.of(
-        options
+        "--cacert %s --interface %s -H X-Forwarded-For:%s -o /dev/null -w %s %s#[1-%d]"
             .formatted(
                 folder.resolve("callers.pem"), from, claimed, "%{http_code}\\n", audit, times)
             .split(" ", -1));

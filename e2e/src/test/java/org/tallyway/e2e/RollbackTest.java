@@ -84,11 +84,15 @@ class RollbackTest {
       putBack(cluster, Role.LEDGER);
       cluster.run("up");
       cluster.run("audit-events").expect(3);
+      Shell.Running colleague = cluster.begin("doubts", "resume", "0");
       cluster.run("doubts", "resume", "0").expect(0);
+      colleague.await().expect(0);
       cluster.payroll().pay(cluster.payroll().decide(List.of("later")));
 
       assertThat(cluster.run("audit-events").expect(0).out())
-          .containsSubsequence("record_return", "resume_shard", "\"all_orders_kept\":true");
+          .containsSubsequence("record_return", "resume_shard", "\"all_orders_kept\":true")
+          .as("two commands at once resume it once")
+          .containsOnlyOnce("resume_shard");
     }
   }
 

@@ -82,6 +82,9 @@ public final class ResumeShardCommand extends Subcommand {
   @Mixin ReasonOption reason;
   @Mixin Target target;
 
+  /** The windows in the last order that was sent. One that got no answer may have been obeyed. */
+  private List<Long> ordered = List.of();
+
   @Override
   protected Exit run() throws InterruptedException {
     List<Node> replicas =
@@ -107,7 +110,7 @@ public final class ResumeShardCommand extends Subcommand {
       }
       ShardState state = stateIn(askLeader(network, replicas, this::question));
       if (state == ShardState.SERVING && !force) {
-        report(Map.of("resumed", false), "Shard " + shard + " is serving. Nothing was changed.");
+        reportUnchanged();
         return Exit.DONE;
       }
       if (state == ShardState.WAITING && !force) {
@@ -153,12 +156,20 @@ public final class ResumeShardCommand extends Subcommand {
     }
   }
 
+  private void reportUnchanged() {
+    report(Map.of("resumed", false), "Shard " + shard + " is serving. Nothing was changed.");
+  }
+
   private void resume(Network network, List<Node> replicas) throws InterruptedException {
     BoardApi board = BoardClient.overHttp(target.trust(), network.loop(), network.http());
     err().println("Waiting until the board shows that no other copy of the shard is paying.");
     List<Long> reserved =
         repeat(PATIENCE_FOR_STILLNESS, () -> tryToResume(network, replicas))
             .orElseThrow(this::runsElsewhere);
+    if (reserved.isEmpty()) {
+      reportUnchanged();
+      return;
+    }
     // Until then the log may still issue receipts in the barred windows.
     boolean sealed =
         statusWhere(
@@ -206,10 +217,16 @@ public final class ResumeShardCommand extends Subcommand {
                     : "It has got back every cancellation and other order that this rollback took."));
   }
 
-  /** Gives the windows that it barred. A refused order still stops the shard. */
+  /**
+   * Gives the windows that it barred, or none if the shard has come back without it. A refused
+   * order still stops the shard, so only a forced one goes to a shard that has come back.
+   */
   private Optional<List<Long>> tryToResume(Network network, List<Node> replicas)
       throws InterruptedException {
     JsonValue before = askLeader(network, replicas, this::question);
+    if (!force && stateIn(before) != ShardState.ROLLED_BACK) {
+      return Optional.of(ordered).filter(_ -> stateIn(before) == ShardState.SERVING);
+    }
     boolean still = before.has(ShardState.STILL_SINCE);
     if (!still && stateIn(before) == ShardState.ROLLED_BACK) {
       return Optional.empty();
@@ -224,9 +241,9 @@ public final class ResumeShardCommand extends Subcommand {
               out.writeNumberField(ShardState.BOARD_HEIGHT, status.height());
               out.writeStringField(
                   ShardState.STILL_SINCE, still ? before.text(ShardState.STILL_SINCE) : "none");
-              // It may have opened since it was asked, and the report must still be true.
-              out.writeBooleanField(ShardState.EVEN_IF_SERVING, true);
+              out.writeBooleanField(ShardState.EVEN_IF_SERVING, force);
             });
+    ordered = reserved;
     String path = ShardState.RESUME_PATH + Act.asQuery(reason.text());
     return replicas.stream()
         .flatMap(

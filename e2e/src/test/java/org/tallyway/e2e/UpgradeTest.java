@@ -91,6 +91,22 @@ class UpgradeTest {
     }
   }
 
+  /** Its snapshots, logs and blocks are still as the first release wrote them. */
+  @Test
+  void disksFrom010OpenWholeOnceTheyHavePassedThrough040() throws Exception {
+    var load = foundUnderLoad(OldRelease.V0_1_0.launcher());
+    try (load) {
+      load.awaitProgress();
+    }
+    old.run("down").expect(0);
+    try (var between = new Shell(OldRelease.V0_4_0.launcher(), cluster.file(""))) {
+      between.run("up").expect(0);
+      between.run("down").expect(0);
+    }
+    cluster.run("up").expect(0);
+    assertWhole(load);
+  }
+
   @Test
   void aNewLogPaysNothingThroughOlderGateways() throws Exception {
     cluster = Cluster.empty();

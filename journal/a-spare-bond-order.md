@@ -41,3 +41,7 @@ A first run had 1,000 payouts a second, and the whole cluster on four crowded co
 - A lane that looks sound, and stalls again a moment later, costs the spare's bond too. No rule can tell that from a second outage, and there is only one spare.
 - `tallyway status` cannot see the command, so its exit is the only alert that no spare is held.
 - The order does not expire, since nobody knows when it will be needed. Any other order voids it.
+
+## Checked independently
+
+`scripts/outage-figures spare --rate 200`, on a crowded machine: one bond was lost, the next stood 1.9 s after waking, a second's payouts were paid by 2.5 s, and all 20,000 ended right. Reading found no order of events that costs a second bond beyond those above. Two lanes, and a board that is down while the command waits, were not tried.

@@ -121,6 +121,8 @@ Such a case now also holds the account's misnumbered leaves against each other (
 | Search all earlier ones for each leaf | A window that takes back n ordinals costs n² reads, which screens its one repeat. |
 | One pass for each account and window, which keeps the highest so far | Chosen. Any pair that ends in that window costs the same bond. |
 
+**Checked independently.** The new evidence is two sealed leaves of one account whose ordinals do not rise, and the board checks both proofs itself. So a leaf that the mirror lacks or misreads can only lose a case. A log that takes each lost ordinal back once, in order, has no such pair. 400 new seeds of `--cheats` (from 910001) passed.
+
 ### A lowered count cannot be closed
 
 The first window may just lower a withheld ordinal's count, and reuse the ordinal later. Take two pasts. In one, the lost slot held that entry. In the other it held junk, and the old bond's count was false, perhaps sealed with a stolen key.

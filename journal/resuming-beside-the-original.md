@@ -35,3 +35,14 @@ Every renewal of a lease changes the block's mark or six notes. Any four notes s
 
 A resumption takes until 16 s after the copy's leader first read the board, which a person rarely notices. A forced one takes 16 s longer than before.
 A board below level 4 keeps no marks, so it cannot show a second copy.
+
+## Checked independently
+
+The rule held against reading and the seeds: no receipt was granted by both copies. What follows a **void** resumption did not.
+
+| Tried | Result |
+| --- | --- |
+| A copy's resumption is void, the original confirms a cancellation or a freeze and is lost, and the copy is resumed again | **The cancelled payout was paid on a ruling of `not_executed`, and the freeze was dropped.** `Salvage` took the void resumption to have dealt with every earlier order. It now doubts the cancellations, and the freezes unless the board's head shows them. `KeptOrdersTest` has both cases. |
+| Two people run `doubts resume` at once, on real processes | The second stopped the shard that the first had just resumed, and resumed it again. An order whose answer is lost did the same. Only `--force` now stops a shard that has come back. |
+
+By reading, a reading of a note stays "still" after its node has gone out of reach. To gain from that takes a lying node, a cut, and an order that is held up for seconds after its windows were read. It was not built.

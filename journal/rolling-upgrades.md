@@ -53,3 +53,8 @@ That let these go: the ledger's two older forms of outcomes, the board's second 
 - Board nodes, watches and the index have no way back.
 - A node with an empty disk starts in the earlier version until a peer tells it otherwise. So a release that has two versions must have its founding end with `upgrade finish`.
 - Nothing checks that a release keeps to [the rules](../runtime/README.md#changing-a-call-or-a-format). From the next release on, `UpgradeTest` should roll from this one.
+
+## Checked independently
+
+- **No decoder of stored bytes went.** But the deleted upgrade tests were the only ones that opened a whole deployment's older disks. Clusters of 0.1.0, 0.2.0, 0.2.1 and 0.3.0, with one replica a group, each passed through 0.4.0 to this release. Paid, unpaid and cancelled receipts kept their state, and the board's audit passed. `UpgradeTest` now does so from 0.1.0.
+- **`scripts/outage-figures roll --rate 100`** rolled forward, back and forward, and finished among kills. All 34,000 payouts ended right. It had 1,278 `no_window` refusals and a stall of 5.9 s, on a machine with over five runnable threads for each core. So that run cannot show that a roll refuses nothing and stalls under 2 s.

@@ -315,3 +315,35 @@ Its test of an unheard cancellation needed one to be drawn at the right time. It
 | `IssuingTest.beyondItsBound…` | **Still looser.** Distance is not the cause: the door bounds the rows that wait apart from those inside, so the third list is refused only in part. |
 | `StallsTest`, without the library | The outage is an ordinary test with the same limit. **Its engine is kinder,** since it follows [the guide's new rule](one-queue-at-the-engine.md#what-stands-in-the-way). |
 | `SenderTest.aLeaderThatSettlesNothing…` | `aGatewayThatSettlesNothing…` is its counterpart for gateways. A lane's leader that only says `overloaded` is still not left, since followers would relay to the same door. |
+
+## The tests that changed from 3afe7658 to cf2adfed
+
+A model that had written none of the changes read each removed line, except in `UpgradeTest` and `IndexBenchmark`. These were looser, and are strict again:
+
+| Test | What had changed | Now |
+| --- | --- | --- |
+| `StallsTest.anEngineWithoutTheLibrary…Outage…` | Its mark had gone, but only because its engine doubled its time limit. | The fixed limit is back, and so are the mark and the known issue: it stalls for 10.1 s. The doubling engine stalls for 6.5 s, in a test of its own. |
+| `PlainPayer`'s three other tests | They had the kinder engine too. | They have the fixed limit again, and pass. |
+| `InFlightLimitTest`, with a far ledger | Two cases began to tell the window a distance. But the product measures only that to the lane's own quorum. | Both run without it too. The pause passes. **The new leader fails,** with 2,889 a second against 20,000, and has its full rate only after 7 s. It is marked as an open bug. |
+| The simulator's `Steward` | After one forced resumption, any shard could stop without a rollback for the rest of the run. | Only the shard that was ordered to may stop, and only until it serves again. |
+
+`StallsTest.anOpenPayout…` failed at a3197b39, with 1.518 against 1.5. At 3a1f863a it gives 1.25 with either engine, and seeds 2 to 8 give 1.33 to 1.45. Its limit, load and seed are the same. Which commit cured it was not traced.
+
+`SitesTest` is as it was first written, but its [stall at a healing](state-of-the-bugs.md) is hidden and not fixed. Seeds 1 to 8 now stall for 1.4 to 1.7 s against 2.
+
+These are as strict:
+
+| Test | Why |
+| --- | --- |
+| `GatewayLinkTest.hundredsOfGateways…` | The limit and the load are the same. Its stand-ins borrow through the product's `RateShare` and `RateLender`, and `BorrowedRateTest` has real gateways. Nothing here bounded the rate from above, so that was added. |
+| `PushBackTest` | Each sleep is still twice the window's target, which fell from 400 to 100 ms. |
+| The rest of `InFlightLimitTest` | It is stricter: 200 and 250 ms for 1,000. |
+| `FileRoomTest` | The long waits that it allowed remain for a far ledger, and the short ones are back for a near one. |
+| `RulingsTest` | It forces its two events, and keeps its assertions and seeds. |
+| The prices under load | None fell. The colder successor, the starved machines and the longer warm-up across sites apply only to new trials. |
+| The page's "Nothing found" | Only a statement that passed every check reaches that verdict, as with the one it replaces. |
+| `AbsentReplicaTest` | It is new, and ignores `bench`'s exit code. It asserts no wrong and no unfinished payout, and a final refusal counts as wrong. So it excuses only refusals that a repeat got through. It sets no limit on the stall. |
+| `BoardMarkTest.aResumption…`, `CanvassTest` | Each now demands a refusal where it allowed a wait or a belief. |
+
+Some went with their rule, since peers from before 0.4.0 are now refused: `OlderWatchesTest`, and parts of `ObstaclesTest`, `WatchCoverTest`, `SurveyTest`, `RecordedTest` and `TlsRpcTest`.
+`LiveFuzzTest` refuses a peer that is two versions ahead, since the next one is now served. The other changes only follow a new signature or add a case.

@@ -41,3 +41,10 @@ One run each, on four busy cores that also ran the cluster and a compiler, where
 | --- | --- | --- |
 | 10 | 2.7 s | |
 | 20,000 | 16 s | 3.3 s |
+
+## Checked independently
+
+On two lanes, no shadow payout reached the sandbox bank with the mirror listed twice, with a live adapter put in while the gateway ran, or with that adapter and the gateway's amendments removed. Its party's trust file already had the mark, and an older one was not tried.
+An imported id got `id_conflict` at a live bank, also after both lanes were restored from before its import. A paid one could not be replaced, and a hold gave no more than it had. `differences` listed each planted one.
+
+An old id is not kept if its row is refused, as for a mistyped IBAN, and a call that spells it in other capitals is a new payment. The refusal of ids such as `007` advises renaming them, which would defeat an import. The manual now says what to do in each case.

@@ -25,3 +25,8 @@ Writing the nginx file showed a fifth. nginx checks every server of an upstream 
 
 `ProxyTest` changes only the names, ports and paths of the shipped files, and runs both programs before nodes that speak TLS. Through each it runs the Python engine, a streamed list beside a slow bank, the longest body, the loss of the leader and two workers' rates.
 It also gives each proxy another party's authority, and sees no request pass.
+
+## Checked independently
+
+Both shipped files were set up from the manual, before two lanes. Each passed payouts and stops, ended the longest wait after 45 s, refused another party's authority, and served a worker beside a busy caller who claimed that worker's address.
+Three of the four scripts pass as they are. The one about the rate still shows its fault until its watch is given `behind_proxy`, which it does not set, and then passes.

@@ -50,3 +50,10 @@ While a compiler ran too, their commands took 1.1 to 1.5 s for the lists, 2.4 s 
 
 The lanes were read in 438 s, and the one joining thread ended 142 s later. Half of its stack samples were in the scan for an item's followers, which opens an iterator over every level of the store.
 So the first eight followers are now kept in the item's own record. A batch of millions that is cancelled at once still puts the lists minutes behind, during which they answer 503.
+
+## Checked independently
+
+Sixty wages and twelve holds on two lanes met rejections, returns, parts, an undo, chains of reissues, a cancelled batch and a killed leader. Both lists, in pages of seven and as of three moments, matched a separate reckoning item by item.
+What the sandbox bank had paid, less returns, plus what was owed, was what was due, to the cent, and the holds matched too.
+
+The relay was killed twice, and its receiver refused a quarter of its posts at random. All 137 events came, well signed, and each id's last was the feed's. No fault was found.

@@ -34,3 +34,8 @@ The route works on a thread of its own, takes four requests at once, and gives n
 
 One run each with 15 banks, on four busy cores that also ran the cluster and a compiler. The route took 9 ms for one account, and 1.6 s and 9 MB for 10,000. `passbooks` took 1.5 s and 5.1 s.
 `statement` took 2.6 s for a link of 15 passbooks, and 1.1 s for one.
+
+## Checked independently
+
+A link with 16 passbooks was read by `statement` and in Chromium. Neither called complete a link that was older than a bank, one that was cut between two passbooks, or an empty account.
+Markup and formulas in a reason or a worker's name stayed text, on the page and in both tables. No fault was found. A server that hides one part was not tried again.

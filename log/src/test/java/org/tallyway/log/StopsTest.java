@@ -129,6 +129,57 @@ class StopsTest {
     assertThat(rig.gateway.paidSlots).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStopCatchesWhatWaitsForItsBankUntilAPersonResumesIt(boolean inBatch) {
+    rig.gateway.bankDown = true;
+    Origin origin = inBatch ? new Origin("engine", "week") : ENGINE;
+    engine.send(origin, payments("thief", 5));
+    engine.send(origin, payments("honest", 20));
+    if (inBatch) {
+      engine.approve("week", 25);
+    }
+    rig.run(10);
+
+    String id = ok("POST", Stop.PATH, THIEF).text("id");
+    rig.gateway.bankDown = false;
+    rig.run(30);
+
+    assertThat(rig.gateway.paidSlots).hasSize(20);
+    assertThat(engine.needingPerson())
+        .hasSize(5)
+        .allMatch(payout -> payout.remarks().equals(Remarks.waiting(WaitReason.OVER_LIMIT)));
+    String resume = "{'ids': ['thief-0']}";
+    assertThat(call("POST", "/v1/payouts/resume", OPERATOR, resume).status()).isEqualTo(409);
+    ok("DELETE", Stop.PATH + "/" + id, "");
+    engine.send(origin, payments("thief", 5));
+    rig.run(10);
+    assertThat(rig.gateway.paidSlots).hasSize(20);
+
+    ok("POST", "/v1/payouts/resume", resume);
+    ok("POST", "/v1/cancellations", "{'ids': ['thief-1']}");
+    rig.run(10);
+    assertThat(rig.gateway.paidSlots).hasSize(21);
+    assertThat(engine.needingPerson()).hasSize(3);
+  }
+
+  @Test
+  void aRepeatSendsNothingThatWasLoggedBeforeTheStop() {
+    List<Decision> both = payments("thief", 2);
+    assertThat(rig.decide(both.getFirst())).isInstanceOf(DecisionResult.Issued.class);
+    rig.gateway.bankDown = true;
+    engine.send(ENGINE, List.of(both.getLast()));
+    rig.run(10);
+
+    ok("POST", Stop.PATH, THIEF);
+    rig.gateway.bankDown = false;
+    engine.send(ENGINE, both);
+    rig.run(60);
+
+    assertThat(rig.gateway.paidSlots).isEmpty();
+    assertThat(engine.needingPerson()).hasSize(2);
+  }
+
   @Test
   void aPayoutThatIsOvertakenByTheFirstStopIsJudgedByIt() {
     withOneLane();

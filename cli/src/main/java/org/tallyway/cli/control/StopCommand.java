@@ -56,7 +56,7 @@ public final class StopCommand extends ControlCommand {
     print(stop, Stop::write, "Stopped: " + describe(stop));
     err()
         .printf(
-            "What was logged earlier and waits for its bank may still leave. To list that: tallyway search %s --outcome not_sent%n",
+            "What is already on its way to a bank may still leave. To list all that is unsent: tallyway search %s --outcome not_sent%n",
             subject.isAccount() ? "--bank BANK --account ACCOUNT" : "--worker WORKER");
     return Exit.DONE;
   }

@@ -196,9 +196,9 @@ final class RepeatedPayouts {
           var stored =
               new LaneAnswers.Stored(
                   row.whole().id(), slot, row.whole().receipt(), tracked, booked.dates().of(slot));
-          known.add(
-              new Known(
-                  row, stored, tracked.filter(had -> mayGo(asking, had)).map(rules::timeLeft)));
+          Optional<Tracked> free =
+              tracked.filter(had -> mayGo(asking, had) && !isStopped(row, had));
+          known.add(new Known(row, stored, free.map(rules::timeLeft)));
         } else {
           unasked.add(row);
         }
@@ -223,6 +223,15 @@ final class RepeatedPayouts {
     return call.origin().batch().isEmpty()
         && !(firstTry ? rules.isBarred(had) : rules.barsRepeat(had))
         && (!had.hasGoneOut() || worthWaitingFor);
+  }
+
+  /** It is then left to the backlog, which lists it for a person. */
+  private boolean isStopped(Repeats.Row row, Tracked had) {
+    return !had.hasGoneOut()
+        && lane.machine()
+            .map(machine -> machine.clearing().stops())
+            .filter(stops -> stops.cover(row.payable().decision(), rules.clock().millis()))
+            .isPresent();
   }
 
   /** Every payout that is acknowledged is in the book, so that is written before any answer. */

@@ -32,3 +32,11 @@ The ledger also notes, for each run of slots and each bank, when a claim could n
 In `SweepTurnsTest`, 8,000 claims at two banks that never answer are swept for 30 s. They drew 2.4 million enquiries, and now draw 30,000. Each claim is still asked about at least twice.
 
 **Cost.** For up to 10 s after a crowd, a claim whose first enquiry failed waits longer for its second.
+
+## Checked independently
+
+A claim goes to the first sweep after its turn, and sweeps kept step with one another. So a gateway whose bank answered its probes and none of its enquiries could be first every time.
+In `DeafSweepTest`, three gateways sweep 200 executed transfers behind up to 6,000 that wait for a person, and one or two get no answers. In 5 of 15 such runs, some of the 200 were still in doubt after ten minutes.
+
+A gateway that has an enquiry unanswered now pauses for a random half to one and a half periods. All 15 then settled, within 30 s. Random turns at the ledger would not do: a turn of a fraction of a period still covers the same sweep.
+A gateway whose probe fails already leaves that bank out of its sweeps.

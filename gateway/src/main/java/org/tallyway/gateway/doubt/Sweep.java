@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankDesk;
 import org.tallyway.gateway.pay.PendingNotes;
 import org.tallyway.gateway.pay.ServedBank;
@@ -53,6 +54,9 @@ public final class Sweep {
   private final Set<String> busy = new HashSet<>();
 
   private final PendingNotes notes;
+
+  /** Whether a bank has left an enquiry unanswered since the last pause began. */
+  private boolean unanswered;
 
   private Sweep(World world, Settler settler, int shard, Duration period, List<ServedBank> banks) {
     this.period = period;
@@ -109,8 +113,20 @@ public final class Sweep {
         SlotId.FIRST,
         reply -> {
           reply.ifPresent(page -> free.forEach(bank -> workThrough(bank, page)));
-          world.loop().schedule(period, this::firstPage);
+          world.loop().schedule(nextPause(), this::firstPage);
         });
+  }
+
+  /**
+   * A claim goes to the first sweep after its last turn. So a gateway that gets no answers falls
+   * out of step, or it could be the first each time, and keep the claim from those that get them.
+   */
+  private Duration nextPause() {
+    if (!unanswered) {
+      return period;
+    }
+    unanswered = false;
+    return period.dividedBy(2).plusMillis(world.random().nextLong(period.toMillis()));
   }
 
   private void laterPage(ServedBank bank, SlotId from) {
@@ -163,6 +179,7 @@ public final class Sweep {
             attempt.reference(),
             doubt.isOverdue(),
             answer -> {
+              unanswered |= answer == BankAnswer.UNKNOWN;
               notes.heard(new HeldAttempt(doubt.slot(), doubt.attempt()), answer);
               Optional.ofNullable(answer.word().ending())
                   .ifPresent(

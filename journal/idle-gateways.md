@@ -8,7 +8,7 @@ So the cure is fewer calls. A gateway that is one of over 24, and has had no rec
 | Calls a second | Awake | Dozing | What it costs |
 | --- | --- | --- | --- |
 | The board's status | 2 | 0.25 | The first payment waits for a fresh one. An idle gateway calls itself unready up to 3.5 s sooner when the board is down. |
-| Two watches' vouches | 2 or more | 0.25 | The first payment waits for them too, for up to 0.25 s, so none is paid past a known fork. |
+| Two watches' vouches | 2 or more | 0.25 | The first payment waits for them too, for up to 0.25 s. A watch that takes longer counts by what it said up to 8 s before. |
 | Amendments | 2 | 0.25 | It learns of one up to 4 s later. |
 | Five ledger replicas' pins | 2.5 | 0.6 | A watch that the ledger unpins counts there for up to 8 s, and not 2. |
 | 14 banks' returns and rights | 1.6 | 0.1 | None while any gateway pays into the bank. Otherwise they take turns, two a second between them. |
@@ -50,3 +50,8 @@ Its waits matter more than its processor. A claim took 121 ms there, of which 48
 
 - **Claims left in bunches.** A loop may have 32 calls out, 2 ms apart, so with a trip of over 64 ms all left together and later claims waited for the first to return. They now spread over any trip. In `ConveyorTest` the longest wait falls from the trip less 60 ms to under a tenth of the trip. The simulator's rounds are too few to show it: 4.6 and 3.7 s for a cut site before, and 4.1 and 4.0 s after.
 - **A far witness has one call out at a time,** so a grant waits one and a half round trips on average, where one would do. This was not changed.
+
+## Checked independently
+
+A dozing gateway pays nothing on a status from before a suspension, if the board answers. Freezes are the ledger's, and its sweeps do not doze.
+But with a watch that takes 0.4 s, it paid a second after a fork that a gateway awake would have heard of (`DozeTest`, a known issue). Waiting longer would delay every first payment while a watch hangs.

@@ -28,3 +28,8 @@ Only the last was built.
 No sliding second is over the limit, through a cut and a change of leader too. It was not run on real processes.
 
 **The price** is that tenth, for deployments of 8 to 14 gateways that could use all their shares before.
+
+## Checked independently
+
+No second was over the limit in 30 s of random elections and cuts, with the work jumping between six gateways. Only the first shard is asked, so more shards lend no more.
+By reading, while an eighth gateway is being listed, seven that still have the old trust file share the whole limit, and the eighth may borrow nine tenths beside them. That ends when they have the new file.

@@ -57,3 +57,8 @@ The first two versions of the search each missed one of these, so they had shown
 - Two old disks among the four can lose a receipt, if the absent node was its only other holder. That node halts when it returns, and says that its history is another. The lane is not stopped.
 - A group of which some replicas ran on, and which has lost its majority, still waits for every member.
 - The newest log must lead. If the replica that has it answers the roll call and is then slow to open its state, the others wait for it.
+
+## Checked independently
+
+`AbsentVoterTest` cuts the power under load while the newest commands have only three holders. One stays away, dead, paused or running, and another is restored to before them. The four open slowly, differ in what they allow, and may end again during the roll call. The absent one returns at any moment, at first to only two of them.
+In 100 seeds of three cuts each, nothing confirmed was lost, and the four went on alone. `ColdStartTest` shows that replicas whose stores are still opening neither vote nor acknowledge.

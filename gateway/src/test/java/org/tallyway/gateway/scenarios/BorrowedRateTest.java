@@ -88,6 +88,25 @@ class BorrowedRateTest {
   }
 
   @Test
+  void theLimitHoldsThroughAnyRunOfElectionsAndCuts() {
+    List<BankDesk> desks = start(6, 600);
+    for (int step = 0; step < 300; step++) {
+      int gateway = random.nextInt(desks.size());
+      switch (random.nextInt(16)) {
+        case 0 -> side.groups.getFirst().elect(PaymentSide.replica(0, gateway % 3));
+        case 1, 2 -> side.cutOff.add(nameOf(gateway));
+        case 3 -> side.cutOff.add(PaymentSide.replica(0, gateway % 3));
+        case 4, 5 -> side.cutOff.clear();
+        default -> {}
+      }
+      IntStream.range(0, 100).forEach(_ -> pay(desks.get(gateway)));
+      side.runFor(STEP);
+    }
+
+    assertThat(mostInASecond()).isBetween(450, 600);
+  }
+
+  @Test
   void anIdleGatewayHasItsEnquiriesAnswered() {
     BankDesk desk = start(1, 600).getFirst();
     List<BankAnswer> answers = new ArrayList<>();

@@ -1,10 +1,12 @@
 package org.tallyway.gateway.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.tallyway.protocol.board.Standing;
 import org.tallyway.protocol.decision.Kind;
 
 /** Gateways that are three of hundreds, and have had no work for a while. Time is simulated. */
@@ -39,6 +41,31 @@ class DozeTest {
     side.stage.forked = true;
 
     assertThat(side.pay(0, receipt)).isEqualTo("retry stale_status");
+    assertThat(side.executed()).isEmpty();
+  }
+
+  /** Expected to fail: it waits 0.25 s for its watches, and then goes by what they said before. */
+  @Test
+  void noneOfThemPaysPastAForkThoughItsWatchIsSlow() {
+    var receipt = side.issue(Kind.PAY, "bank-0");
+    side.stage.watchDelay = Duration.ofMillis(400);
+    side.runFor(SPELL);
+    side.stage.forked = true;
+    side.runFor(Duration.ofSeconds(1));
+
+    String result = side.pay(0, receipt);
+
+    assertThatThrownBy(() -> assertThat(result).isEqualTo("retry stale_status"))
+        .hasMessageContaining("executed");
+  }
+
+  @Test
+  void noneOfThemPaysOnAStatusFromBeforeASuspension() {
+    var receipt = side.issue(Kind.PAY, "bank-0");
+    side.runFor(SPELL);
+    side.stage.standing = Standing.SUSPENDED;
+
+    assertThat(side.pay(0, receipt)).startsWith("retry");
     assertThat(side.executed()).isEmpty();
   }
 

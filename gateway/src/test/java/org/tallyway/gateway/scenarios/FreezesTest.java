@@ -74,6 +74,32 @@ class FreezesTest {
   }
 
   @Test
+  void aPayoutThatWaitsForABusyKeyIsNotSentAgainUnderAFreezeNorCancelled() {
+    var keyed = new KeyedSide(Duration.ofDays(1), Double.POSITIVE_INFINITY);
+    side = keyed.side;
+    List<Receipt> batch = keyed.issue(10, "A1");
+    keyed.setTerms(", 'look_up_lag_ms': 9000");
+    keyed.order("/v1/faults", ", 'mode': 'up', 'median_ms': 6000, 'p98_ms': 6000");
+    var _ = new SentBatch(side, 2, batch);
+    side.runFor(Duration.ofMillis(100));
+    side.loopOf(2).pause();
+    var again = new SentBatch(side, 1, batch);
+    assertThat(side.clock.runUntil(() -> keyed.transfersSent == 20, Duration.ofSeconds(3)))
+        .isTrue();
+    side.runFor(Duration.ofMillis(50));
+    assertThat(again.results).isEmpty();
+
+    assertThat(relay(FREEZE).everywhere()).isTrue();
+
+    assertThat(side.cancel(0, batch.getFirst())).isIn("in_doubt", "already_spent");
+    assertThat(again.await()).isSubsetOf("in_doubt", "already_spent");
+    side.runFor(Duration.ofSeconds(20));
+    assertThat(keyed.transfersSent).isEqualTo(20);
+    assertThat(keyed.executions()).isEqualTo(10);
+    assertThat(side.cancel(0, batch.getFirst())).isEqualTo("already_spent");
+  }
+
+  @Test
   void aFreezeTakesEffectHoweverManyWereLiftedBeforeIt() {
     // Each stands for 2,000 lifted ones.
     Freezes lifted =

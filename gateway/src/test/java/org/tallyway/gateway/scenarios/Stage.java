@@ -88,6 +88,7 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
   boolean convicts;
   boolean forked;
   boolean watchIsDown;
+  Duration watchDelay = Duration.ZERO;
 
   /** For a status or for vouches. */
   int questions;
@@ -252,6 +253,15 @@ final class Stage implements BoardApi, ArchiveApi, WatchApi {
   @Override
   public CompletableFuture<List<Signed<Vouch>>> vouches(long knownWindows) {
     questions++;
+    if (watchDelay.isZero()) {
+      return vouchesNow();
+    }
+    var sent = new CompletableFuture<Boolean>();
+    loop.schedule(watchDelay, () -> sent.complete(true));
+    return sent.thenCompose(_ -> vouchesNow());
+  }
+
+  private CompletableFuture<List<Signed<Vouch>>> vouchesNow() {
     if (watchIsDown) {
       return CompletableFuture.failedFuture(
           new CompletionException(new IllegalStateException("down")));

@@ -115,6 +115,23 @@ class ColdStartTest {
     assertThat(opening.tape()).isNotNull();
   }
 
+  @Test
+  void replicasWhoseMachinesAreOpeningNeitherVoteNorAcknowledge() {
+    rig.commit(5);
+    List<String> slow = rig.followers().subList(0, 3);
+    Life leader = rig.awaitLeader();
+    rig.openTimes = () -> LONG.multipliedBy(2);
+    slow.forEach(rig::killProcess);
+    slow.forEach(name -> allow(rig.start(name), true, true));
+    var _ = rig.submit(leader);
+    rig.clock.runFor(Duration.ofSeconds(5));
+
+    assertThat(rig.confirmed).hasSize(5);
+    assertThat(electsWithin(LONG)).isFalse();
+    assertThat(slow).noneMatch(name -> rig.life(name).replica.serving());
+    rig.assertAllHoldEverything();
+  }
+
   private void cutPower() {
     rig.commit(5);
     rig.listed.forEach(rig::kill);

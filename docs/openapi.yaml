@@ -656,7 +656,7 @@ paths:
         content:
           application/json:
             schema: {type: object, required: [reason], properties: {worker: {type: string}, account: {type: string}, reason: {type: string}, expires_at_ms: {type: integer}}}
-            example: {worker: w-50377, reason: stolen phone}
+            example: {worker: w-90417, reason: stolen phone}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Stop"}}}}
         default: {$ref: "#/components/responses/Problem"}

@@ -54,4 +54,4 @@ Its waits matter more than its processor. A claim took 121 ms there, of which 48
 ## Checked independently
 
 A dozing gateway pays nothing on a status from before a suspension, if the board answers. Freezes are the ledger's, and its sweeps do not doze.
-But with a watch that takes 0.4 s, it paid a second after a fork that a gateway awake would have heard of (`DozeTest`, a known issue). Waiting longer would delay every first payment while a watch hangs.
+But with a watch that takes 0.4 s, it paid a second after a fork that a gateway awake would have heard of (`DozeTest`). So it now pays nothing until each watch has answered or its call has failed. That delays a dozing gateway's first payment while a watch hangs, but the gateways that a lane keeps warm do not doze.

@@ -66,7 +66,7 @@ public final class BoardFollower implements BoardView, AutoCloseable {
 
   private final Doze doze = new Doze();
 
-  /** Completes once the board and the watches have been heard after a doze, or are late. */
+  /** Completes once the board and the watches have been heard after a doze, or have failed. */
   private volatile CompletableFuture<Void> woken = CompletableFuture.completedFuture(null);
 
   public BoardFollower(
@@ -97,8 +97,11 @@ public final class BoardFollower implements BoardView, AutoCloseable {
     woken = heard;
     loop.execute(
         () -> {
-          loop.schedule(WAIT_FOR_WATCHES, () -> heard.complete(null));
-          var _ = statuses.refresh().runAfterBoth(vouches.wake(), () -> heard.complete(null));
+          // An old status shows its age. An old word of a watch does not, so each call must end.
+          var read = new CompletableFuture<Boolean>();
+          loop.schedule(WAIT_FOR_WATCHES, () -> read.complete(false));
+          var _ = statuses.refresh().thenAccept(read::complete);
+          var _ = read.runAfterBoth(vouches.wake(), () -> heard.complete(null));
         });
   }
 

@@ -106,8 +106,8 @@ final class ClaimConditions {
   }
 
   private Verdict byStatus(Payment payment) {
-    if (boardView.isWaking() && !payment.statusReadAgain) {
-      return new ReadStatusAgain();
+    if (boardView.isWaking()) {
+      return payment.statusReadAgain ? new Answer(Answers.STALE_STATUS) : new ReadStatusAgain();
     }
     // In this order, or a newer status could vouch for the age of this one.
     boolean fresh = boardView.isFresh();

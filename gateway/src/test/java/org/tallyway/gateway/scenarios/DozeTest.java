@@ -1,7 +1,6 @@
 package org.tallyway.gateway.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -44,7 +43,6 @@ class DozeTest {
     assertThat(side.executed()).isEmpty();
   }
 
-  /** Expected to fail: it waits 0.25 s for its watches, and then goes by what they said before. */
   @Test
   void noneOfThemPaysPastAForkThoughItsWatchIsSlow() {
     var receipt = side.issue(Kind.PAY, "bank-0");
@@ -53,10 +51,21 @@ class DozeTest {
     side.stage.forked = true;
     side.runFor(Duration.ofSeconds(1));
 
-    String result = side.pay(0, receipt);
+    assertThat(side.pay(0, receipt)).isEqualTo("retry stale_status");
+    assertThat(side.executed()).isEmpty();
+  }
 
-    assertThatThrownBy(() -> assertThat(result).isEqualTo("retry stale_status"))
-        .hasMessageContaining("executed");
+  @Test
+  void aSlowWatchOnlyPutsTheFirstPaymentOff() {
+    var receipt = side.issue(Kind.PAY, "bank-0");
+    side.stage.watchDelay = Duration.ofSeconds(3);
+    side.runFor(SPELL.multipliedBy(2));
+
+    side.pay(0, receipt);
+    side.runFor(Duration.ofSeconds(4));
+    side.pay(0, receipt);
+
+    assertThat(side.executed()).hasSize(1);
   }
 
   @Test

@@ -197,6 +197,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [flipped-bit-in-early-file-stops-replica](flipped-bit-in-early-file-stops-replica.md) | A flipped bit in an early file stopped a ledger replica for good |
 | [flood-hides-a-missed-range](flood-hides-a-missed-range.md) | A flood of convictions hid a missed range from the account whose entry it held |
 | [follower-in-a-file-is-not-recalled](follower-in-a-file-is-not-recalled.md) | A replacement in an unfetched file was paid beside its first |
+| [follower-waits-with-a-pressing-seal](follower-waits-with-a-pressing-seal.md) | A follower held a seal back for 1.5 s though its deadline was near |
 | [footnote-mark-is-paid-as-a-digit](footnote-mark-is-paid-as-a-digit.md) | A table paid `125¹` as 1,251.00 |
 | [forced-lane-never-issues-again](forced-lane-never-issues-again.md) | A lane that was forced back to before a change of windows never issued again |
 | [foreign-certificate-halts-log](foreign-certificate-halts-log.md) | Another party's certificate halted the log through its peer port |

@@ -126,6 +126,35 @@ class WindowsTest {
   }
 
   @Test
+  void followersRelayAtOnceTheSealsOfWindowsThatArePastTheirMargin() {
+    rig.decide(decision("a"));
+    rig.nodes.forEach(RigNode::crash);
+    rig.nodes.forEach(RigNode::reboot);
+    rig.run(20);
+    int reserved = windows.reserved.size();
+    RigNode leader = rig.node(0);
+    leader.reachesBoard = false;
+    rig.nodes.forEach(RigNode::restart);
+    leader.lead();
+    rig.clock.runUntil(
+        () ->
+            leader
+                .core
+                .lane()
+                .machine()
+                .filter(its -> its.schedule().closed() >= reserved)
+                .isPresent(),
+        Duration.ofSeconds(5));
+    assertThat(windows.sealed).hasSizeLessThan(reserved);
+
+    rig.run(1);
+    rig.nodes.forEach(RigNode::crash);
+    rig.run(1);
+
+    assertThat(windows.sealed).hasSizeGreaterThanOrEqualTo(reserved);
+  }
+
+  @Test
   void noSealLeavesUntilASecondReplicaHasComputedIt() {
     rig.node(1).writers.pause();
     rig.node(2).writers.pause();

@@ -59,13 +59,15 @@ final class Relay {
 
   /**
    * @param computed this replica's seals, from the first that the board lacks
+   * @param atOnce for a leader, and for any replica once a window has reached its margin: the
+   *     leader may be cut off from the board, and the lane may not stay up for long
    * @return whether a seal is waiting for a peer to compute the same
    */
-  boolean review(Status status, Schedule schedule, List<Seal> computed, boolean leading) {
+  boolean review(Status status, Schedule schedule, List<Seal> computed, boolean atOnce) {
     LaneStatus onBoard = status.lane(lane);
     Grant grant = schedule.grant();
     boolean mayReserve = status.standing() == Standing.ACTIVE && !grant.spent(status, lane);
-    if (!isDue(onBoard, mayReserve || !computed.isEmpty(), leading)) {
+    if (!isDue(onBoard, mayReserve || !computed.isEmpty(), atOnce)) {
       return false;
     }
     List<Seal> agreed = computed.stream().takeWhile(this::isAgreed).toList();
@@ -82,13 +84,13 @@ final class Relay {
     return agreed.size() < computed.size();
   }
 
-  private boolean isDue(LaneStatus onBoard, boolean owed, boolean leading) {
+  private boolean isDue(LaneStatus onBoard, boolean owed, boolean atOnce) {
     long now = onBoard.sealedWindows() + onBoard.reservedWindows();
     if (!owed || now != progress) {
       progress = now;
       progressAtNanos = loop.nanoTime();
     }
-    return owed && (leading || loop.nanoTime() - progressAtNanos >= FOLLOWER_PATIENCE_NANOS);
+    return owed && (atOnce || loop.nanoTime() - progressAtNanos >= FOLLOWER_PATIENCE_NANOS);
   }
 
   /** A wrong seal costs the bond, so one replica's memory and disk are not trusted with it. */

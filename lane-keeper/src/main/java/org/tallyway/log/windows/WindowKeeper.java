@@ -330,7 +330,7 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
             status.get(),
             machine.schedule(),
             machine.store().seals(firstUnsealed(status.get())),
-            lane.replica().leading());
+            lane.replica().leading() || tenureCheck.isSealPressing(status.get()));
   }
 
   private void steer(LaneMachine machine) {

@@ -47,6 +47,15 @@ The steward at first ruled a transfer lost on the refusal's words alone, so a ga
 A backup that copies folder by folder can leave the same. Making the folder again was rejected unbuilt: it would record as withdrawn a file that may have left, and a ruling trusts that record.
 Such a mark now counts as lost, so the ledger's name for the transfer decides. `LeavingTest` forces both cases, a file that never left and one that did.
 
+**Three payouts ended too late** (seeds 880038, 880055 and 880077), and looked as if they never would. Each lay in a file that had not left when its shard was resumed.
+The first sweep heard `pending`, and the ledger left the bank in peace for as long again as it had held the claim. The file was dropped moments later, as a barred one must be, and nobody asked.
+So for up to 2 minutes the payout read `at_bank` and was missing from `tallyway doubts`, just when a person works through that list. Printing each enquiry showed a gap of over 20 s.
+The fault was old. It showed once a resumption had to wait for 16 s, which made the claims older and left the run less time.
+
+Now a resumption makes every such enquiry due, and the pauses grow again from 2 s (`SweepTurnsTest`). That costs about six more enquiries for each claim at a bank, once. The simulator was not changed.
+Forgetting the bank's word when the ledger calls a transfer void was rejected unbuilt: the file still waits for a moment after that, so a sweep could hear `pending` again.
+A file that is dropped at a much later fetch still shows within the usual 2 minutes.
+
 ## What it cannot see
 
 The folder never loses an unsynced write, and has no stale caches as a network file system does. The transport speaks HTTP, so `tallyway fetch` does not run.

@@ -262,6 +262,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
   private void resume(Resumption order) {
     earmarking.orphanAll();
     store.resume(order);
+    openClaims.noteResumed();
   }
 
   private <T> Supplier<byte[]> share(Predicate<T> rule, T held) {

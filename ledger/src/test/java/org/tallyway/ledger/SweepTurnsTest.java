@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.tallyway.ledger.store.Resumption;
 import org.tallyway.ledgerapi.Bundle;
 import org.tallyway.ledgerapi.DoubtQuery;
+import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.protocol.crypto.Hash;
@@ -107,6 +109,48 @@ class SweepTurnsTest {
     sweep(BANKS);
 
     assertThat(sweep(List.of())).hasSize(3000);
+  }
+
+  @Test
+  void aResumptionEndsThePauseOfWhatIsAtItsBank() {
+    List<HeldAttempt> old = longAtItsBank();
+
+    resume();
+
+    assertThat(sweep(BANKS)).containsExactly(old.getFirst().slot());
+    assertThat(sweep(List.of())).as("no doubt until its bank has been asked").isEmpty();
+  }
+
+  /** Its file may be dropped just after the first enquiry. */
+  @Test
+  void pausesGrowAfreshAfterAResumption() {
+    List<HeldAttempt> old = longAtItsBank();
+    resume();
+
+    List<Integer> askedAt = new ArrayList<>();
+    machine.openClaims().notePending(old);
+    for (int second = 1; second <= 40; second++) {
+      clock.runFor(Duration.ofSeconds(1));
+      if (!sweep(BANKS).isEmpty()) {
+        askedAt.add(second);
+        machine.openClaims().notePending(old);
+      }
+    }
+
+    assertThat(askedAt).containsExactly(2, 4, 8, 16, 32);
+  }
+
+  private List<HeldAttempt> longAtItsBank() {
+    var held = List.of(new HeldAttempt(SlotId.FIRST, 1));
+    claim(0, 1, 1);
+    clock.runFor(Duration.ofSeconds(100));
+    machine.openClaims().notePending(held);
+    assertThat(sweep(BANKS)).isEmpty();
+    return held;
+  }
+
+  private void resume() {
+    apply(Command.Type.RESUME, new Resumption(7, List.of(1L)).toBytes());
   }
 
   /** One gateway's sweep, through all pages. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
@@ -45,6 +46,7 @@ public final class OpenClaims {
   private final Map<String, Pending> pendingByBank = new HashMap<>();
 
   private final SweepTurns turns = new SweepTurns();
+  private OptionalLong resumedAt = OptionalLong.empty();
 
   /** When a run was last looked through, and how soon each bank could have a claim for a sweep. */
   private record Look(long at, Map<String, Long> nanosByBank) {
@@ -99,9 +101,27 @@ public final class OpenClaims {
       if (claim != null && claim.isHeld() && claim.attempt() == told.attempt()) {
         pendingByBank
             .computeIfAbsent(claim.bank(), _ -> new Pending())
-            .add(told.slot(), claim.ageMillis(now), now);
+            .add(told.slot(), undisturbedMillis(claim, now), now);
       }
     }
+  }
+
+  /**
+   * Gateways now drop the barred transfers from the files that have not left, and only an enquiry
+   * shows that. So the pauses between enquiries start afresh.
+   */
+  public void noteResumed() {
+    long now = nanoTime.getAsLong();
+    resumedAt = OptionalLong.of(now);
+    pendingByBank.values().forEach(pending -> pending.makeAllDue(now));
+    looks.clear();
+  }
+
+  private long undisturbedMillis(WholeClaim claim, long now) {
+    long age = claim.ageMillis(now);
+    return resumedAt.isEmpty()
+        ? age
+        : Math.min(age, TimeUnit.NANOSECONDS.toMillis(now - resumedAt.getAsLong()));
   }
 
   /** Puts these attempts back in doubt. */

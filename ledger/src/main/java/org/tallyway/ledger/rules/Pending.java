@@ -1,5 +1,6 @@
 package org.tallyway.ledger.rules;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -48,6 +49,10 @@ final class Pending {
     inRun.offsets().set(slot.offset());
     int pause = Math.clamp(ageMillis / 1000, SHORTEST_PAUSE_SECONDS, LONGEST_PAUSE_SECONDS);
     inRun.dueSeconds()[slot.offset()] = (byte) (seconds(now) + pause);
+  }
+
+  void makeAllDue(long now) {
+    notes.values().forEach(inRun -> Arrays.fill(inRun.dueSeconds(), (byte) seconds(now)));
   }
 
   boolean contains(SlotId slot) {

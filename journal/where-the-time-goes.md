@@ -130,7 +130,7 @@ These are cores of 8 at d6a308d8, in the calm, at about 25,000 payouts a second.
 - **A file lost its room to pauses that it had not caused.** That fix and others took it from 11,300 to 17,700.
 - **The flood took a forgery for accepted** when a board node, cut off from its leader, called it queued. The checker was wrong, and now follows it until it is refused.
 
-### What stands in the way
+### What stood in the way then
 
 The machines no longer wait for each other in the calm. **The leader is busy,** at 240 µs a payout beside a file and 280 singly, against the limit of 86. That is three times the limit, and the aim is two.
 
@@ -154,6 +154,81 @@ The tail after a fault is cold code and slow draining. Every election took under
 | Power cut, 16.7 s | About 3 s down, 6 s from the start to a leader, and then a cold leader that fell further behind for 5 s. The roll call waits for the slowest replica: 13 s in one run. |
 
 So gateways in other sites must be kept warm, as followers now are. The simulator has no sites, jitter or cold gateways, and showed none of this.
+
+## Each fault, second by second
+
+[`faults.txt`](../realday/README.md) now shows who led, and what was logged, paid and compiled, in each second. These ran on a third set of machines, whose host withheld little. Ledger replicas had 4 cores.
+The builds are main as it stood, so **a column's gain is that of all the changes since the last.** Each is one run of 240 s, after 60 s of load. None that ended paid twice or lost the bond.
+
+### One lane, 200 million accounts, 6,000 cash-outs and the file
+
+| | cf6b0e83 | 48f214b0, and [doubts dealt out](dealing-out-doubts.md) | 5725ab2e, with a watch in each site | the same, and no speculation in the compiler | 97a35029 | The limit |
+| --- | --- | --- | --- | --- | --- | --- |
+| The last cash-out ended at, s | **never** | 240.9 | 240.9 | 240.4 | 240.4 | 240.1 |
+| The file's rows a second, faults included | | 21,900 | 24,100 | 20,700 | 25,400 | 35,000 |
+| Added wait outside faults: typical; slowest 1%, ms | | 224; 1,088 | 200; 1,088 | 200; 832 | 200; 960 | 93 |
+| Frozen leader, s | | 2.7 | 3.9 | 3.8 | 3.2 | 0.4 |
+| Cut site, s | collapse | 11.2 | 4.7 | 8.4 | 7.7 | 0.7 |
+| Power cut, s | | 13.5 | 12.3 | 15.3 | 12.2 | 2.5, and the time down |
+| Replicas ready after it: half; the last, s | 6.0; 6.2 | 6.3; 6.6 | 6.2; 6.3 | 6.1; 7.5 | 6.1; 7.5 | |
+
+- **The first run never recovered from the cut.** The earlier machines had been too slow to have that much at the banks.
+- **With two watches, the cut took one.** Every grant then waited for the board's blocks, and banks got 500 to 3,000 a second while all machines idled. So each site now has a watch.
+- **The calm's floor is 93 ms and not 60,** since a grant needs two watches, and so a far one. At 97a35029 a cash-out was logged after 48 ms and claimed after 206. A round of the ledger takes about 45 ms and the witness 55 to 60, as each waits behind the one under way.
+- `-XX:PerMethodTrapLimit=0` gained nothing: the successor's compilers were as busy.
+
+### One lane at the target's load, with no fault
+
+| | 24353104 | 3c151d56 |
+| --- | --- | --- |
+| Cash-outs ended: half; 90%; the last, against 60.1 s | 41; 62; 68.7 | 31; 55; 60.8 |
+| Added wait: typical; slowest 1% | 10.2 s; 11.3 s | 0.32 s; 1.2 s |
+| The file's rows sent a second, warm-up included | 17,000 | 15,000 |
+| The leader: computing; kernel; idle | 4.2; 2.1; 1.4 | 4.2; 2.4; 1.1 |
+
+In the first, the cold start left a backlog in the engine's queue, where the file's room could not see it. It stood to the end, while a cash-out took 264 ms inside the log. A file now yields to that backlog too.
+
+### Two lanes at the target's load, through three faults
+
+This took 34 machines with 232 cores, and **120 million accounts:** a watch holds every lane's counts, and two lanes of 200 million do not fit on a disk of 24 GB.
+
+| | 3a1f863a | the same, saving a lane's state every 8 MiB and not 32 |
+| --- | --- | --- |
+| Cash-outs ended: half; 90%; the last, against 240.1 s | 124; 217; 240.5 | 123; 217; 240.5 |
+| Cash-outs; the file's rows a second, faults included | 19,970; 24,700 | 19,970; 28,000 |
+| Added wait outside faults: typical; slowest 1%; longest | 272 ms; 1.4 s; 3.2 s | 256 ms; 1.6 s; 3.4 s |
+| Frozen leader; cut site; power cut, s | 3.0; 10.3; 11.5 | 4.6; 8.0; 13.3 |
+| Replicas ready after the power cut: half; the last, s | 5.8; 7.8 | 4.7; 5.1 |
+| A replica's MB written a second; its cores for that | 42 to 48; 0.15 | 58 to 77; 0.25 |
+
+**The target's load is carried for the first time:** in the second before the cut, the banks executed 57,600 and 62,200. Its stalls are not met.
+Saving more often had replicas ready sooner and shortened no stall, so it was not kept. A third run, with G1 on the log, has no figures: the machines were given back before its report was read.
+
+These are cores at 3a1f863a, before the first fault.
+
+| Machine | Of | Computing | Kernel | Withheld | Idle | Mbit/s sent | It waited for |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A lane's leader | 8 | 2.6, 3.0 | 2.2, 2.1 | 0.1 | 2.7, 2.6 | 388, 414 | grants |
+| A far follower | 8 | 1.0 | 0.7 | 0.1 | 6.3 | 13 to 136 | the leader |
+| The ledger's leader | 4 | 1.2 | 1.3 | 0.1 | 1.4 | 278 | its loop was 0.63 busy, and a commit took 52 ms |
+| 50 gateways, near or far | 8 | 2.9 to 3.8 | 1.1 to 1.6 | 0.1 | 2.3 to 3.8 | 21 to 103 | banks |
+| A watch | 8 | 1.8 | 1.0 | 0.1 | 5.0 | 210 | seals |
+| The banks | 8 | 1.6 | 1.3 | 1.1 | 3.2 | 41 | transfers |
+
+No machine waited for its disk for over 0.1 cores.
+
+### What stands in the way now
+
+No machine is full in the calm. One lane's leader takes about 133 µs a payout beside a file, against [the limit](#the-limit) of 86. The rest is the tail after a fault.
+
+| Fault | Why the last were last | To try |
+| --- | --- | --- |
+| Frozen leader | A successor leads within the second, and then compiles on 2 cores for 3 s, although it has practised. At 97a35029 new cash-outs waited up to 1.5 s, and those that were under way 3.2. | Practise a takeover itself, with its repeats. |
+| Cut site | With one lane, new cash-outs waited 2.1 s at most, and those that were under way up to 5.3. The 7.7 was in one second, 45 s after the cut. Neither was traced. With two, new ones waited 4 to 6 s for 8 s, while the far gateways' machines were full. | Trace a cash-out whose gateway is lost. Give each gateway a machine that it shares with fewer. |
+| Power cut | It is 1 to 2 s down and 5 to 7 to a leader, whose code is cold for 3 s more. In four runs of six the first leader was in a far site, and handed over to a second cold one. | Let the site that last led stand first. G1 and its linked class cache took a second less on one machine. |
+| None | The longest wait is 2 to 3 s, and was not traced. | |
+
+The ledger's one loop is the next limit, at about 85,000 a second by arithmetic.
 
 ## On one machine
 

@@ -788,3 +788,51 @@ Reading the code against the manual found four bugs that no plan reaches: [a sec
 [a file fetched under a freeze](bugs/fetch-gives-a-file-under-a-freeze.md) and [an older claw-back that was not listed](bugs/older-claw-back-outlives-its-payment.md).
 
 No plan judges scopes, revocation, the audit feed, the cap on claw-backs, `recorded`, the age of frozen or queued payouts, the sliding of the hour, or search, totals and export.
+
+## Since open payouts lie in arrays, and relays carry bytes
+
+| Change | What it could break |
+| --- | --- |
+| The leader's packed rows, and relayed answers as bytes | Each result is its own row's, an id has one slot and one receipt, and the bank gets what was logged. |
+| A follower that wins admits its relayed rounds itself; repeats leave the door early | `retry` did nothing. An acknowledged payout finishes with no further call. |
+| Bulk results gather at the gateway | A payment that its dead gateway never reported is paid once, and reads `paid` in the feed. |
+| A 409 is waited out; each overdue claim goes to one sweep | At most once. A doubt ends by itself or is listed, and nothing is fenced while its gateway runs. |
+| The door, a file's room and lent rates | Cash-outs go first, a file still moves, and a bank's limit is kept. |
+| A lane opens its store beside its log | No receipt before a quorum has it, no false 404, and no late seal. |
+
+Every run was of 3a1f863a, once, without `--timed` and with `-XX:TieredStopAtLevel=1`. It had 4 cores of a machine with a load of 140 to 580.
+The later changes to sweeps (35c4499a) and to stopped rows (d640491a) were not in it.
+
+| Plan | Seed | Rate | Result |
+| --- | --- | --- | --- |
+| `restarts` | 71001 | 1,000 offered | **Stopped unjudged** in its third step. Two other clusters shared its cores, and a board node took 42 to 58 s to start. |
+| `cuts` | 71003 | 300 | passed, with 44,839 decisions |
+| `slow-banks` | 71002 | 300 | passed, with 52,298. That includes `lag:bank`, which had failed on starved cores before. |
+| `doubts` | 71005 | 200 | passed, with 49,987 |
+| `office` | 71006 | 200 | **failed**: the index was not ready in time, so the last step did not run. See below. |
+| Lists through followers, by a script | 71101 | about 420 | no breach: see below |
+
+`mix` and `payday` were not run with new seeds, for lack of time.
+
+**These runs say nothing of speed.** Median waits were 2 to 12 s. In `cuts` and `doubts` a backlog of over 15 s stood before the first fault.
+In `doubts`, the second round of rulings ended 110 s after its fault, and the others after 58 and 42 s. That was not traced.
+
+**Why `office` failed.** The index was killed beside `restore:log`, and was not ready 120 s after its start. Three minutes on, it said of log nodes in turn that they did not answer,
+while lane 0's three answered `/health` as ready. It caught up by itself at about 230 s, after the load had ended, and had used only 9 s of processor time.
+Its reads of pages probably outlasted their time limit, which starts at 2 s and goes back to that after any answer. That is an inference: no page was timed.
+Whether the lack of processors alone explains it is open, and the run was not repeated.
+
+**Lists through followers.** The check's usual load has only decisions of version 1, so a script of its own sent 35,694 rows in 84 s, always to a node that it last saw as a follower.
+Files had 200 to 1,500 rows, and cash-outs came in lists of up to 30. Every id had text beyond ASCII, of two to four bytes a character, and 73% of the receipts held a version 2 decision.
+Answers were plain or streamed, with or without receipts. Half of the banks had keys, and their median delays were 20 ms to 2 s.
+
+The leader was killed, frozen and asked to stop. The fullest gateway, with 500 to 660 payments in hand, was killed, killed with the leader, and frozen.
+The kills were timed by that count, so it is likely but not shown that results were gathering.
+
+- Each of 29,255 receipts decrypted to exactly the decision that was sent, and each repeat had the same slot and bytes.
+- Each of 34,404 acknowledged payouts was paid once, or rejected for a closed account, and the feed's last word agreed.
+- 941 rows were given up after a first answer of `retry`. None was paid or reached the feed, and the 300 that were looked up gave 404.
+- No row with a bad id got a slot, and no good row was refused beside one.
+
+The script itself printed a failure, since it expected the reason `not_found` of those 404s, and a look-up says `no_such_id`. Its saved record was read again, and the run was not repeated.
+It is not in the repository, so no plan yet sends an address or a descriptor.

@@ -809,7 +809,7 @@ The later changes to sweeps (35c4499a) and to stopped rows (d640491a) were not i
 | `cuts` | 71003 | 300 | passed, with 44,839 decisions |
 | `slow-banks` | 71002 | 300 | passed, with 52,298. That includes `lag:bank`, which had failed on starved cores before. |
 | `doubts` | 71005 | 200 | passed, with 49,987 |
-| `office` | 71006 | 200 | **failed**: the index was not ready in time, so the last step did not run. See below. |
+| `office` | 71006 | 200 | **failed** with 1,335 violations, and its last step did not run. See below. |
 | Lists through followers, by a script | 71101 | about 420 | no breach: see below |
 
 `mix` and `payday` were not run with new seeds, for lack of time.
@@ -817,10 +817,19 @@ The later changes to sweeps (35c4499a) and to stopped rows (d640491a) were not i
 **These runs say nothing of speed.** Median waits were 2 to 12 s. In `cuts` and `doubts` a backlog of over 15 s stood before the first fault.
 In `doubts`, the second round of rulings ended 110 s after its fault, and the others after 58 and 42 s. That was not traced.
 
-**Why `office` failed.** The index was killed beside `restore:log`, and was not ready 120 s after its start. Three minutes on, it said of log nodes in turn that they did not answer,
-while lane 0's three answered `/health` as ready. It caught up by itself at about 230 s, after the load had ended, and had used only 9 s of processor time.
-Its reads of pages probably outlasted their time limit, which starts at 2 s and goes back to that after any answer. That is an inference: no page was timed.
-Whether the lack of processors alone explains it is open, and the run was not repeated.
+**Why `office` failed.** The back office's repeats of payouts with a `ref` jammed. From 2,800 of 3,700 calls in half a minute, the share answered `unknown` with `awaiting_ref` grew to
+5,908 of 5,909, each after about 5.3 s. That lasted until the office gave up, three minutes after the last restart of a log node. One claw-back still got this answer 3.5 minutes after the feed had called it paid.
+At most once, the caps and the feed of outcomes held.
+
+| Violations | What they are |
+| --- | --- |
+| 1,033 of "everything ends" | One is the index. The four others that the report shows are such payouts. |
+| 265 of "what is recorded moves no money" | In the five shown, a payout had its one transfer, but its last answer had no outcome. |
+| 37 of "the feed of acts" | The reader that begins at the end made no request, probably since the office never finished. |
+
+The index, which was killed in that step, said that the log's nodes did not answer. It was ready about 20 s after the repeats had stopped.
+Starved cores began this: a quarter of the calls got that answer before any fault. But the jam did not drain while callers repeated as the manual tells them to, and that may be a fault of the product.
+Its cause in the code was not found, nor whether it is new. The run was not repeated.
 
 **Lists through followers.** The check's usual load has only decisions of version 1, so a script of its own sent 35,694 rows in 84 s, always to a node that it last saw as a follower.
 Files had 200 to 1,500 rows, and cash-outs came in lists of up to 30. Every id had text beyond ASCII, of two to four bytes a character, and 73% of the receipts held a version 2 decision.

@@ -263,5 +263,8 @@ test("a demand that reaches no watch says so, and goes on once one answers", asy
 
 test("a damaged link says what to do next", async () => {
   const page = await open((await cluster.link("DAMAGED")).slice(0, -4));
-  assert.match(await page.locator("#verdict .warn").innerText(), /ask your bank/);
+  assert.match(
+    await page.locator("#verdict .warn").innerText(),
+    /Open the whole link that you were given, or ask for it again/,
+  );
 });

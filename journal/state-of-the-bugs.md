@@ -36,7 +36,7 @@ These remain.
 | --- | --- |
 | [Three neighbours' counts, lost before a write-off](writing-off-an-entry.md) | Open. It stops a lane. |
 | [Long stalls after a fault](where-the-time-goes.md) | An open delay |
-| [A bank's rate limit, shared among hundreds of gateways](one-way-through-a-gateway.md) | An open delay |
+| [Repeats with a `ref` that jam on starved cores](promise-check.md) | An open delay, with no test |
 | [A paid gap that a watch which was long down cannot concede](an-excluded-window-costs-its-bond.md) | An open delay |
 | [A restart on a starved machine misses a seal](bugs/busy-restart-misses-a-seal.md) | A [limit](../docs/limits.md) |
 | [A withheld ordinal that is reused in a bond's first window](bugs/reuse-of-a-withheld-ordinal.md) | A limit |
@@ -76,6 +76,7 @@ The same command, on 32 cores, three times for each build in turn. Each run chec
 | 970024 `--liar` | [A client waited 2 s for a dead board node](repairs-that-gave-up-early.md). |
 | 770050 `--cheats`, 770032 `--files` | Both are fixed: see [the bond](an-excluded-window-costs-its-bond.md) and [the file bank](a-file-bank-in-the-simulator.md). They were 2 of 1,100 new seeds at 9a157e4b, 100 in each of eleven modes. In the first, a new bond's first window both releases a withheld leaf and reuses an ordinal. |
 | 1 `--load 1200 --file 4000 --apart --watches 3 --fault SITE_CUT` | Open, and not traced. At 25bc4f6a, some cash-outs that came as the cut healed were answered unpaid, and paid over 2 s late, so `SitesTest` failed. Later changes of timing hide it. [A guess at the cause](a-takeover-traced.md#a-cut-site). |
+| 880038, 880055 and 880077 `--files`; 880086 `--site` | Both are fixed: [a pause between enquiries outlasted a resumption](a-file-bank-in-the-simulator.md), and [an honest lane missed its seals](bugs/follower-waits-with-a-pressing-seal.md). They were 4 of 400 new seeds at 3a1f863a, 100 each with `--cheats`, `--files`, `--site` and `--identities`. |
 | 920097 `--site` | [The simulator copied a folder that it had removed](bugs/simulator-copied-an-emptied-disk.md). |
 
 ## Failures with no known cause
@@ -96,6 +97,8 @@ At a load average of 350 on 32 cores, eleven jobs of cluster tests timed out, mo
 The plans `mixed-banks` (seed 94164) and `keyed-banks` (seed 94163) failed at a load average of about 400, with waits of 58 and 32 s where there was no fault. Neither paid twice.
 The first left thousands of payouts unfinished. Load was the wrong guess: the plan gave three banks an option that gateways refuse. In the second, five cancellations met doubts, which were listed for a person as designed, and which its judge did not expect. The option is gone, and the judge now accepts such a listing if the cancellation was answered `in_doubt`. It was not: [the log insisted for as long as the client waited](bugs/cancelled-doubts-were-paid.md). A first change to the judge did not ask for that answer, and hid this. Both plans pass since the fix.
 `StatementOutcomesTest` failed twice so, while a shard's leaders handed over because the board did not take their marks. [A flood](floods-tried-again.md) shows the same.
+
+At a load average of 240 to 580, a run of CI at a3197b39 was stopped after 76 of 148 jobs. `GrowthTest` timed out, `AbsentReplicaTest` left 1,874 payouts unfinished, `AddedLanesTest` met a lane with no leader, and two tests of the page got exit code 3. None was traced.
 
 ## Leads
 

@@ -36,7 +36,7 @@ These remain.
 | --- | --- |
 | [Three neighbours' counts, lost before a write-off](writing-off-an-entry.md) | Open. It stops a lane. |
 | [Long stalls after a fault](where-the-time-goes.md) | An open delay |
-| [Repeats with a `ref` that jam on starved cores](promise-check.md) | An open delay, with no test |
+| [Repeats with a `ref` that jam on starved cores](bugs/repeats-with-a-ref-jam.md) | An open delay, with no test |
 | [A paid gap that a watch which was long down cannot concede](an-excluded-window-costs-its-bond.md) | An open delay |
 | [A restart on a starved machine misses a seal](bugs/busy-restart-misses-a-seal.md) | A [limit](../docs/limits.md) |
 | [A withheld ordinal that is reused in a bond's first window](bugs/reuse-of-a-withheld-ordinal.md) | A limit |
@@ -98,7 +98,7 @@ The plans `mixed-banks` (seed 94164) and `keyed-banks` (seed 94163) failed at a 
 The first left thousands of payouts unfinished. Load was the wrong guess: the plan gave three banks an option that gateways refuse. In the second, five cancellations met doubts, which were listed for a person as designed, and which its judge did not expect. The option is gone, and the judge now accepts such a listing if the cancellation was answered `in_doubt`. It was not: [the log insisted for as long as the client waited](bugs/cancelled-doubts-were-paid.md). A first change to the judge did not ask for that answer, and hid this. Both plans pass since the fix.
 `StatementOutcomesTest` failed twice so, while a shard's leaders handed over because the board did not take their marks. [A flood](floods-tried-again.md) shows the same.
 
-At a load average of 240 to 580, a run of CI at a3197b39 was stopped after 76 of 148 jobs. `GrowthTest` timed out, `AbsentReplicaTest` left 1,874 payouts unfinished, `AddedLanesTest` met a lane with no leader, and two tests of the page got exit code 3. None was traced.
+At a load average of 240 to 580, a run of CI at a3197b39 was stopped after 78 of 148 jobs. `GrowthTest` timed out, `ReleaseTest` failed, `AbsentReplicaTest` left 1,874 payouts unfinished, `AddedLanesTest` met a lane with no leader, and two tests of the page got exit code 3. None was traced.
 
 ## Leads
 

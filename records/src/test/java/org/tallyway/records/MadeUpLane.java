@@ -37,7 +37,7 @@ record MadeUpLane(int lane, int lanes, long payouts, long startMs, long seed)
   LoggedDecision payout(long number) {
     var dice = new SplittableRandom(seed + 31 * number + lane);
     long worker = (long) (9_000_000 * Math.pow(dice.nextDouble(), 3));
-    int other = lane % (lanes - 1) + 1;
+    int other = lanes == 1 ? lane : lane % (lanes - 1) + 1;
     boolean releases = number % 20 == 10 && number % 200 != 10;
     boolean reissues = number % 200 == 107 && number % 2000 != 107;
     var decision =

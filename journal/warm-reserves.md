@@ -1,6 +1,6 @@
 # Warm reserves, and what else a cut site cost
 
-**Problem.** On 28 machines, cutting off the leader's site [stalled cash-outs for 16.7 s](where-the-time-goes.md#what-stands-in-the-way), though both groups had leaders after 0.5 s. Another run never recovered.
+**Problem.** On 28 machines, cutting off the leader's site [stalled cash-outs for 16.7 s](where-the-time-goes.md#what-stood-in-the-way-then), though both groups had leaders after 0.5 s. Another run never recovered.
 
 ## The floor
 

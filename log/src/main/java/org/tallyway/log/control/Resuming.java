@@ -114,18 +114,29 @@ public final class Resuming {
                     .forEach(slot -> resumed.add(new SlotId(each.getKey(), slot)));
               }
               if (resumed.isEmpty()) {
-                all.forEach(each -> refuseIfAnyIsLeft(each.getValue()));
+                all.forEach(
+                    each ->
+                        refuseIfAnyIsLeft(
+                            leavesStopped(each.getValue()), leavesOwn(each.getValue())));
               }
               return resumed;
             });
   }
 
+  private static boolean leavesStopped(JsonValue reply) {
+    return reply.number("stopped") > 0;
+  }
+
+  private static boolean leavesOwn(JsonValue reply) {
+    return reply.number("own") > 0;
+  }
+
   /** Only if nothing was done, which a refusal must mean. */
-  private static void refuseIfAnyIsLeft(JsonValue reply) {
-    if (reply.number("stopped") > 0) {
+  private static void refuseIfAnyIsLeft(boolean stopped, boolean own) {
+    if (stopped) {
       throw new Problem(
           409, "conflict", "A stop covers this payout's worker or account. Lift it first.");
-    } else if (reply.number("own") > 0) {
+    } else if (own) {
       throw new Problem(
           403,
           PayoutQueries.OWN_PAYOUT,

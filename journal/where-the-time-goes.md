@@ -232,12 +232,18 @@ The ledger's one loop is the next limit, at about 85,000 a second by arithmetic.
 
 ## On one machine
 
-The short day has 6,000 cash-outs and a file of 20,000 a second, on 32 quiet cores. [The manual](../docs/performance.md#an-old-log-through-faults) has its three runs at 9e888b7d, in turn with 3aa52690. Every goal was missed in the worst run, though each stall fell.
+The short day has 6,000 cash-outs and a file of 20,000 a second, on 32 cores. Each build ran three times in turn with 3aa52690, on different days and hosts. [The manual](../docs/performance.md#an-old-log-through-faults) has the later pair.
 
-| | Worst at 3aa52690 | Worst at 9e888b7d | Goal |
+| | 3aa52690, then 9e888b7d | 3aa52690, then fa071b41 | Goal |
 | --- | --- | --- | --- |
-| Added p99 outside faults, ms | 4,352 | 512 | 100 |
-| Frozen leader; site; power cut, s | 6.5; 37; 34 | 1.5; 3.0; 9.4 | 1; 2; 5 |
-| The file, a second | 13,000 | 16,800 | 20,000 |
+| Added p99 outside faults, ms | 4,352; 288; 336, then 216; 272; 512 | 5,120; 448; 1,280, then 864; 576; 368 | 100 |
+| Frozen leader, s | 6.5, 3.6, 4.0, then 1.25, 1.48, 1.10 | 25, 4.1, 5.2, then 1.47, 1.04, 1.28 | 1 |
+| Frozen site, s | 11, 5.3, 37, then 2.2, 3.0, 1.6 | 47, 8.7, 35, then 6.8, 2.0, 3.5 | 2 |
+| Power cut, s | 24, 26, 34, then 9.4, 9.2, 9.2 | 42, 27, 24, then 8.3, 14.2, 8.7 | 5 |
+| The file, thousands a second | 13.7, 13.0, 13.7, then 18.4, 16.8, 17.7 | 9.7, 12.9, 11.7, then 17.7, 18.5, 18.7 | 20 |
 
-The p99's ranges overlap, so no gain is shown there. In two runs the frozen leader refused more cash-outs than before: 810 and 352, against at most 259. The seconds above each goal have not been traced.
+Every goal is missed. **The changes between the two builds show no gain here,** and the later one's worst runs are worse. The old release was slower on the second host too, so a loss is neither shown nor ruled out.
+The p99's ranges overlap with the old release's both times. The seconds above each goal have not been traced.
+
+The recorder of faults spoilt its own columns on one machine. It seems to fall behind, since one process reads every thread for each of the plan's hosts: each run of fa071b41 took 235 s longer than the old release's.
+The stalls come from the generators, but the recorder's work may have added to them.

@@ -36,6 +36,8 @@ The model's first version passed with three conditions left out. Its watch repea
 `SpareBondTest` follows the manual, and `scripts/outage-figures spare` times it: it freezes every replica of a lane for 40 s under load.
 A first run had 1,000 payouts a second, and the whole cluster on four crowded cores, where it did not keep up. One bond was lost, the next stood 5.9 s after waking, and all 95,000 payouts ended right. Sealing took 2.6 s of that, and the vouches most of the rest.
 
+On 32 cores, of which a build used eight, `scripts/outage-figures spare --seconds 80` ran once at 3,000 a second. One bond was lost, the next stood 1.0 s after waking, and a second's payouts were paid under it by 1.4 s. All 240,000 ended right.
+
 ## What is left
 
 - A lane that looks sound, and stalls again a moment later, costs the spare's bond too. No rule can tell that from a second outage, and there is only one spare.

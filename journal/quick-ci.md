@@ -65,3 +65,8 @@ them reached a person's ruling of `executed`, though no promise was broken. The 
 0.2.0 and 12 afterwards, from the same 20 rollbacks. Choosing other seeds would have lasted until the next change.
 The test now runs the same 30, and then further batches in order until each event has happened, up to seed 300.
 Every promise is checked on every seed that it runs.
+
+## The simulator in idle time
+
+With 150 jobs, CI is short of cores. So the simulator's jobs now take none of their own, and run at the lowest priority beside the clusters. The one whole run since took 24 min 28 s, against 20 min 27 s before.
+Five new cluster jobs added 457 s of four cores, and the old ones took a tenth longer, perhaps because of their new neighbours. The same commit was not run the old way, so **no gain is shown.**

@@ -39,6 +39,8 @@ The model has one group and no gateways. A gateway stores nothing new until it h
 
 `scripts/outage-figures roll` times the same under load. It has run only on four crowded cores, so no stall has been measured yet.
 
+On 24 cores, `scripts/outage-figures roll` ran once at 3,000 a second. Forward, back and forward took 66 s, and `finish` ended among kills in second 88. None of 540,000 payouts was refused or wrong. The longest wait was 1.1 s, in the load's first second, and 0.9 s after that.
+
 ## Peers from before 0.4.0
 
 Board nodes and watches greeted with version 1 in every release, so nothing showed their age. But each release hangs up on a version above its own. So a node now greets and answers those with 4, which 0.4.0 takes and no earlier release does.

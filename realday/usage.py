@@ -5,6 +5,7 @@ import re
 import shutil
 import time
 from collections import defaultdict
+from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -45,18 +46,24 @@ def _totals() -> dict[str, float]:
     }
 
 
-def _threads(machine: Machine) -> dict[tuple[str, str, str], float]:
+def _node_roles(machine: Machine) -> dict[str, str]:
+    """By the id of each node's process."""
     roles = {}
     for node in machine.nodes:
-        # A node that is starting has no such file yet.
+        # A node that is starting has no such file yet, or an empty one.
         with suppress(FileNotFoundError):
-            roles[machine.lock_file(node).read_text().strip()] = node.role
+            if process := machine.lock_file(node).read_text().strip():
+                roles[process] = node.role
+    return roles
+
+
+def _threads(processes: Iterable[str], roles: dict[str, str]) -> dict[tuple[str, str, str], float]:
     found = {}
-    for process in PROC.glob("[0-9]*"):
+    for process in processes:
         # A process or thread may end while it is read.
         with suppress(OSError):
-            owner = roles.get(process.name) or (process / "comm").read_text().strip()
-            for thread in (process / "task").iterdir():
+            owner = roles.get(process) or (PROC / process / "comm").read_text().strip()
+            for thread in (PROC / process / "task").iterdir():
                 with suppress(OSError):
                     name = re.sub(r"[-# ]*\d+$", "", (thread / "comm").read_text().strip())
                     found[owner, name, thread.name] = int((thread / "schedstat").read_text().split()[0]) / 1e9
@@ -76,12 +83,17 @@ def _timers(machine: Machine) -> dict[str, float]:
 
 
 def read_counters(machine: Machine) -> Reading:
-    """Asks no node, so a fault cannot delay it."""
-    return Reading(time.time(), _totals(), _threads(machine), {})
+    """Asks no node, so a fault cannot delay it.
+
+    It reads only this host's nodes, since a plan's hosts may share a machine and each reads every second.
+    """
+    roles = _node_roles(machine)
+    return Reading(time.time(), _totals(), _threads(roles, roles), {})
 
 
 def read(machine: Machine) -> Reading:
-    return Reading(time.time(), _totals(), _threads(machine), _timers(machine))
+    everything = (process.name for process in PROC.glob("[0-9]*"))
+    return Reading(time.time(), _totals(), _threads(everything, _node_roles(machine)), _timers(machine))
 
 
 def between(machine: Machine, first: Reading, last: Reading) -> Json:
@@ -91,11 +103,11 @@ def between(machine: Machine, first: Reading, last: Reading) -> Json:
     kinds: defaultdict[str, float] = defaultdict(float)
     for (owner, name, _), cores in threads.items():
         kinds[f"{owner}/{name}"] += cores
-    owner, name, _ = busiest = max(threads, key=threads.__getitem__)
+    owner, name, _ = busiest = max(threads, key=threads.__getitem__, default=("", "", ""))
     timers = {key: value - first.timers.get(key, 0) for key, value in last.timers.items()}
     return {name: (last.totals[name] - first.totals[name]) / seconds for name in last.totals} | {
         "threads": {kind: cores for kind, cores in kinds.items() if cores >= LEAST_CORES},
-        "busiest": [f"{owner}/{name}", threads[busiest]],
+        "busiest": [f"{owner}/{name}", threads.get(busiest, 0)],
         "mean_ms": {
             key.removesuffix(" sum"): 1000 * total / count
             for key, total in timers.items()

@@ -247,3 +247,10 @@ The p99's ranges overlap with the old release's both times. The seconds above ea
 
 The recorder of faults spoilt its own columns on one machine. It seems to fall behind, since one process reads every thread for each of the plan's hosts: each run of fa071b41 took 235 s longer than the old release's.
 The stalls come from the generators, but the recorder's work may have added to them.
+
+## The full size
+
+6. Two lanes had only 120 million accounts, since a watch's machine held both. With each watch as two processes, do two lanes carry the target on a billion decisions and 200 million accounts?
+7. After a cut site, the far gateways' machines were full. How much of that stall is left when a machine has 33 gateways and not 50?
+8. Is G1 quicker than ZGC through a power cut, and what does it cost in the calm?
+9. Does a smaller log keep every promise when its disks really lose their unsynced writes?

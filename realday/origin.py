@@ -24,8 +24,9 @@ DEMANDS_SIGNED_PER_S = 2000
 
 def preload(plan: Plan, tallyway: Path, directory: Path) -> None:
     places = [f"--place={role}={','.join(plan.hosts[role])}" for role in NODE_ROLES]
-    groups = f"--lanes={plan.lanes} --replicas={plan.replicas} --watches={max(2, len(plan.hosts['watch']))}"
-    shape = f"--port={plan.port} {groups} --gateways={plan.gateways} --bank-contract=keys"
+    groups = f"--lanes={plan.lanes} --replicas={plan.replicas}"
+    watches = f"--watches={plan.watches} --watch-processes={plan.watch_processes}"
+    shape = f"--port={plan.port} {groups} {watches} --gateways={plan.gateways} --bank-contract=keys"
     sizes = f"--leaves={plan.decisions} --subjects={plan.accounts} --tables-in=/dev/shm"
     for words in (
         ["init", "sandbox", f"--hosts={plan.origin}", *places, *shape.split()],

@@ -18,6 +18,7 @@ class Plan:
     port: int = 7000
     lanes: int = 1
     replicas: int = 5
+    watch_processes: int = 1
     gateways: int = 300
     decisions: int = 1_000_000_000
     accounts: int = 200_000_000
@@ -59,6 +60,10 @@ class Plan:
         }
         lanes_at = Counter(host for host, _ in seats)
         return sorted(host for host in near if lanes_at[host] > 1)
+
+    @property
+    def watches(self) -> int:
+        return max(2, len(self.hosts["watch"]) // self.watch_processes)
 
     @property
     def origin(self) -> str:

@@ -3,7 +3,7 @@
 **Problem.** At 6,000 a second, with banks that take a second, about 7,000 payouts are at the banks at any moment. A new leader served 0.3 s after a freeze, yet payouts waited several times as long,
 and thousands were answered `pending`. [The last attempt](recovering-with-slow-banks.md) could account for the time only by reading.
 
-The figures here are from `scripts/stall-figures` on a quiet machine of 32 cores, unless they say otherwise. [The manual](../docs/faults.md#measured-waits) has the final ones.
+The figures here are from `scripts/stall-figures` on a quiet machine of 32 cores, unless they say otherwise. [The last section](#every-trial) has the final ones.
 
 ## Tracing first
 
@@ -87,3 +87,34 @@ The goal was 1 s and no refusal for one node or site, 4 s for a group's restart,
 | Everything restarts | after a real loss of power, the 12 that [a lane waits for a copy of itself](../log/README.md), on which safety rests | 14.01, **missed** | Twenty-two processes started on one machine. Whether that wait applied here was not checked. |
 
 The 330 s of faults on one site brought no election or hand-over without a fault. Thirty minutes on noisy machines were not run.
+
+## Every trial
+
+A **stall** is the longest [added wait](../docs/performance.md) of any cash-out through a fault. `scripts/stall-figures ROW...` measures it at 6,000 a second, with five replicas,
+and banks that have keys and take `--bank-ms 1000,3000`. All nodes shared one machine of 32 cores (AMD EPYC), with a young log and no file beside the load. No answer was wrong.
+The trials are from before the log had one owner for each payout. [The manual](../docs/performance.md) has later figures.
+
+| Fault | Row | Trials | Least, s | Worst, s | Most refused in a trial |
+| --- | --- | --- | --- | --- | --- |
+| The log's leader freezes | `frozen-log` | 5 | 0.47 | 1.28 | 0 |
+| The ledger's leader freezes | `frozen-ledger` | 5 | 0.39 | 0.46 | 0 |
+| The busy gateway freezes | `frozen-gateway` | 5 | 0.61 | 0.69 | 0 |
+| The log leader's site, of three that are 30 ms apart, is cut off | `lost-site` | 5 | 1.30 | 1.75 | 892 |
+| The same, but the engine and the banks still reach it | `lost-site` | 3 | 1.96 | 2.00 | 73 |
+| A leader's syncs take 400 ms: log, ledger | `one-slow-disk` | 1 each | 0.09 | 0.10 | 0 |
+| A leader or the busy gateway runs a tenth of the time | `one-slow-processor` | 1 each | 0.20 | 0.69 | 0 |
+| All that the log's leader sends is 200 ms late | `one-slow-link` | 5 | 1.36 | 2.39 | 0 |
+| The same for the busy gateway, or the ledger's leader | `one-slow-link` | 1 each | 0.70 | 0.90 | 0 |
+| One of two watches has a slow disk | `slow-disk:watch` | 1 | 0.19 | 0.19 | 0 |
+| The board leader's processor or a ledger follower's link is slow | those two | 1 each | 0.07 | 0.09 | 0 |
+| Every gateway restarts | `gateway-restart` | 5 | 1.84 | 2.47 | 0 |
+| Every ledger replica restarts | `ledger-restart` | 5 | 2.37 | 2.77 | 1,286 |
+| Every log replica restarts | `log-restart` | 5 | 5.77 | 6.68 | 24,099 |
+| Every node restarts | `power-loss` | 3 | 13.35 | 14.01 | 38,147 |
+
+A restart is timed from the processes' start. Each refused payout was paid on a retry. With one slow node, waits were usual again within about 2 s.
+A trial leaves out the 2% of payouts that their banks had for over 3 s. With those, the worst of all site trials was 2.83 s.
+
+These are not bounds. A replica that leads for the first time runs cold code, which gave the two freezes of over 1 s. If a second leader falls silent within 5 s of
+the first, it [takes longer to be missed](../replication/README.md#what-happens-when). Without cores to spare, a fault leaves a backlog that
+takes many seconds to clear. The section above accounts for each row.

@@ -11,7 +11,7 @@ From level 3, a leaf that is shown in a window whose range has cost a bond settl
 
 Nobody did that unless the operator had read the manual. So a watch whose range demand has convicted now asks the ledger for the claims in those slots, and files each receipt's demand unasked.
 
-**What remains.** An entry that was never claimed needs [the engine's receipt](../../docs/operating/disasters.md#an-entry-is-lost-for-good). Without the leaf, the board cannot tell a lost entry from one that is withheld in another window, so each of these rules would free a cheat. None was built.
+**What remains.** An entry that was never claimed needs [the engine's receipt](../../docs/operating/lost-entries.md). Without the leaf, the board cannot tell a lost entry from one that is withheld in another window, so each of these rules would free a cheat. None was built.
 
 | Take as proof | The cheat |
 | --- | --- |

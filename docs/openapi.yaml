@@ -1824,7 +1824,7 @@ paths:
       operationId: getBanksByBank
       tags: [bank]
       summary: Whether the bank takes transfers
-      description: This route and the next two are what the HTTP adapter asks of any bank. See banks.md.
+      description: This route and the next two are what the HTTP adapter asks of any bank. See bank-protocols.md.
       security: [sandbox: []]
       parameters:
         - $ref: "#/components/parameters/Bank"

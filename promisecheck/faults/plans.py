@@ -193,7 +193,7 @@ STALLS = {
     "gateway-restart": ["crash:gateway-all"],
     "power-loss": ["crash:all"],
 }
-"""The rows of the table in docs/faults.md. Each is a plan too."""
+"""The rows of the stalls in journal/payouts-in-flight.md. Each is a plan too."""
 ALONE = [
     *(Plan(row, ["use-keys:bank+real-delays:bank", *faults], FIVE) for row, faults in STALLS.items()),
     Plan("kills", each("kill", f"{ONE_NODE} bank board-three log-all ledger-all board-all all")),

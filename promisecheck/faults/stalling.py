@@ -1,4 +1,4 @@
-"""The faults whose stalls docs/faults.md gives. Each lasts a fixed time, so that trials compare."""
+"""The faults whose stalls docs/faults.md defines. Each lasts a fixed time, so that trials compare."""
 
 import signal
 import time

@@ -370,7 +370,7 @@ final class BankAdapters {
           bank,
           "options.jar",
           String.valueOf(unusable.getMessage()),
-          "See docs/banks.md on writing an adapter.");
+          "See docs/bank-protocols.md on writing an adapter.");
     }
   }
 

@@ -34,7 +34,7 @@ final class Founder {
           "Its shard was founded a second time, as from kept first packs. It has forgotten what was"
               + " paid, so it grants nothing. Stop all of the shard's nodes, empty their data"
               + " directories, and bring back their earlier disks or a backup: see"
-              + " docs/operating/backup.md.");
+              + " docs/operating/disasters.md.");
 
   private final int shard;
   private final Ledger.World world;
@@ -125,7 +125,7 @@ final class Founder {
       LOG.log(
           Level.ERROR,
           "The board holds another founding of this shard, whose payments this ledger does not"
-              + " know. Treat it as restored from a backup: see docs/operating/backup.md.");
+              + " know. Treat it as restored from a backup: see docs/operating/disasters.md.");
     }
   }
 

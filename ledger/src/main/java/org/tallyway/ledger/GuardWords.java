@@ -52,7 +52,7 @@ final class GuardWords {
         + ": the board or a watch has seen it further on. It has forgotten payments, so it grants"
         + " nothing. Bring back its newer disks, or run `tallyway doubts resume "
         + shard
-        + "`: see docs/operating/backup.md.";
+        + "`: see docs/operating/disasters.md.";
   }
 
   static String lostReturns(int shard) {

@@ -35,7 +35,7 @@ import org.tallyway.runtime.json.JsonException;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.spend.PayerRule;
 
-/** A bank that speaks the JSON protocol of docs/banks.md, as the sandbox bank does. */
+/** A bank that speaks the JSON protocol of docs/bank-protocols.md, as the sandbox bank does. */
 public final class HttpBank implements Bank {
   /** The connections that enquiries and a probe need, beside those for transfers. */
   public static final int SPARE_CONNECTIONS = 2 * ENQUIRIES_IN_FLIGHT + 1;

@@ -37,7 +37,7 @@ public final class RestoreCommand extends Subcommand {
   @Option(
       names = "--force",
       description =
-          "Restore although the group is not working. Read docs/operating/backup.md first.")
+          "Restore although the group is not working. Read docs/operating/disasters.md first.")
   private boolean force;
 
   @Override
@@ -71,7 +71,7 @@ public final class RestoreCommand extends Subcommand {
             Exit.REFUSED,
             "a ledger restored by force forgets payments, and these gateways could make them again: "
                 + String.join(", ", running),
-            "Stop them, and read docs/operating/backup.md.");
+            "Stop them, and read docs/operating/disasters.md.");
       }
     }
   }
@@ -85,7 +85,7 @@ public final class RestoreCommand extends Subcommand {
             Exit.REFUSED,
             "no majority of the group's voters (%s) is ready, so nobody could fill in what the backup lacks"
                 .formatted(String.join(", ", group.voters())),
-            "Start the others first. If their disks are lost too, read docs/operating/backup.md.");
+            "Start the others first. If their disks are lost too, read docs/operating/disasters.md.");
       }
     }
   }

@@ -57,7 +57,7 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
   private static final String LACKS_KEY =
       "It lacks a signing key that the board names, so it leads only if no other replica can. Copy the operator's keys/signing to it.";
   private static final String IMPAIRED =
-      "One of its indexes is damaged, so it only seals, and will copy a peer whose files are sound. Check the disk. If every replica says this, see docs/operating/backup.md.";
+      "One of its indexes is damaged, so it only seals, and will copy a peer whose files are sound. Check the disk. If every replica says this, see docs/operating/disasters.md.";
   private static final String UNLISTED =
       "Its trust file leaves it out, so callers may not find it, and it leads only if no other replica can. Give it the newest trust file.";
 

@@ -106,7 +106,7 @@ public final class RaftReplication implements Replication {
     return open.flatMap(RaftReplica::flaw).stream()
         .map(
             detail ->
-                "Its stored history is damaged (%s). It goes on working, and will copy a peer whose files are sound. Check the disk. If every replica says this, see docs/operating/backup.md."
+                "Its stored history is damaged (%s). It goes on working, and will copy a peer whose files are sound. Check the disk. If every replica says this, see docs/operating/disasters.md."
                     .formatted(detail));
   }
 

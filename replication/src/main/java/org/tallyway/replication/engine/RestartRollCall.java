@@ -219,7 +219,7 @@ final class RestartRollCall {
         .filter(nodes -> !nodes.isEmpty())
         .map(
             nodes ->
-                "The disks of %s are not all of one history, or are too many elections apart to tell, as after a restore, and no majority of the voters has this node's. Move aside the data directories of the history to give up, and start those nodes empty: see docs/operating/backup.md."
+                "The disks of %s are not all of one history, or are too many elections apart to tell, as after a restore, and no majority of the voters has this node's. Move aside the data directories of the history to give up, and start those nodes empty: see docs/operating/replicas.md."
                     .formatted(String.join(", ", nodes)));
   }
 

@@ -30,7 +30,7 @@ import org.tallyway.runtime.json.JsonException;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.json.StrayBytes;
 
-/** A bank that speaks the protocol with keys of docs/banks.md, as the sandbox bank can. */
+/** A bank that speaks the protocol with keys of docs/bank-protocols.md, as the sandbox bank can. */
 public final class HttpProvider implements Provider {
   private static final Duration TIMEOUT = Bank.PATIENCE;
 

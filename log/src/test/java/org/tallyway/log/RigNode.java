@@ -74,6 +74,12 @@ final class RigNode {
   /** Whether all reads but those for cash-outs' repeats wait for {@link #queries}. */
   boolean readersBusy;
 
+  /** How long each of those reads takes, one after another. */
+  Duration readTime = Duration.ZERO;
+
+  long reads;
+  private long readersFreeAt;
+
   LogCore core;
   private final Rig rig;
   final MemoryGroup group;
@@ -266,6 +272,16 @@ final class RigNode {
     }
   }
 
+  private void read(Runnable task) {
+    reads++;
+    if (readTime.isZero()) {
+      (readersBusy ? queries : loop).execute(task);
+    } else {
+      readersFreeAt = Math.max(readersFreeAt, loop.nanoTime()) + readTime.toNanos();
+      loop.schedule(Duration.ofNanos(readersFreeAt - loop.nanoTime()), task);
+    }
+  }
+
   private LogCore boot() {
     objects = new StoredObjects(folder, loop, loop);
     return new LogCore(
@@ -305,7 +321,7 @@ final class RigNode {
                 rig.gateway.forNode(),
                 loop,
                 loop,
-                task -> (readersBusy ? queries : loop).execute(task),
+                this::read,
                 loop,
                 queries,
                 10_000),

@@ -120,6 +120,22 @@ final class LinkedRows {
         .toList();
   }
 
+  /** Those of some ids that were logged before, and so got no receipt from their lanes. */
+  List<String> repeatsAmong(Set<String> ids) {
+    return answers.stream()
+        .filter(each -> each instanceof DecisionResult.Issued issued && issued.receipt().isEmpty())
+        .map(DecisionResult::id)
+        .filter(ids::contains)
+        .toList();
+  }
+
+  /** Whether a row must be sent again for want of a verdict on its {@code ref}, or of its place. */
+  static boolean awaitsRef(DecisionResult result) {
+    return (result instanceof DecisionResult.Unknown unknown && unknown.reason().equals(AGAIN))
+        || (result instanceof DecisionResult.Retry retry
+            && retry.reason() == DecisionResult.Delay.AWAITING_REF);
+  }
+
   /** Whether a row that has a {@code ref}, or that one names, must be sent again. */
   boolean anyLeftOpen() {
     return places()

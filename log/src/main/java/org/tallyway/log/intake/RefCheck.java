@@ -42,10 +42,11 @@ record RefCheck(
     Loop front,
     BiConsumer<List<Decision>, Consumer<List<DecisionResult>>> lanes) {
   /** A payout is then logged, and judged before it is sent. */
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  static final Duration PATIENCE = Duration.ofSeconds(1);
 
   private static final Duration PATIENCE_FOR_BARS = Duration.ofSeconds(3);
   private static final Duration PATIENCE_FOR_RESERVING = Duration.ofSeconds(3);
+  private static final Duration PATIENCE_FOR_PLACES = PATIENCE.plus(PATIENCE_FOR_RESERVING);
   private static final long RETRY_MILLIS = 1000;
 
   /** The winner of a race is logged within a round or two, and the losers can then be refused. */
@@ -132,23 +133,46 @@ record RefCheck(
         withTurns::add,
         results -> {
           var rows = new LinkedRows(decisions, results);
-          List<Decision> awaited = rows.namingLoggedRows(withTurns);
-          Optional<RefVerdict> unlogged =
-              Optional.<RefVerdict>of(LinkedRows.NOT_ALL_LOGGED).filter(_ -> rows.anyLeftOpen());
-          if (awaited.isEmpty()) {
-            done.accept(rows.answers(Set.of()), unlogged);
-          } else {
-            refs.reserveLogged(awaited, PATIENCE.plus(PATIENCE_FOR_RESERVING))
-                .thenAcceptAsync(
-                    all -> {
-                      Optional<RefVerdict> open =
-                          all.each().stream().filter(RefVerdict::isUndecided).findFirst();
-                      done.accept(
-                          rows.answers(all.lackingPlaces(awaited)), open.or(() -> unlogged));
-                    },
-                    front);
+          List<String> repeats = rows.repeatsAmong(withTurns);
+          if (repeats.isEmpty()) {
+            reserve(rows, rows.namingLoggedRows(withTurns), PATIENCE_FOR_PLACES, done);
+            return;
           }
+          // One that has ended needs no place, so no other lane need speak for it.
+          long deadline = front.nanoTime() + PATIENCE_FOR_PLACES.toNanos();
+          refs.endedAmong(repeats, PATIENCE_FOR_RESERVING)
+              .thenAcceptAsync(
+                  ended ->
+                      reserve(
+                          rows,
+                          rows.namingLoggedRows(withTurns).stream()
+                              .filter(row -> !ended.contains(row.id()))
+                              .toList(),
+                          Duration.ofNanos(Math.max(0, deadline - front.nanoTime())),
+                          done),
+                  front);
         });
+  }
+
+  private void reserve(
+      LinkedRows rows,
+      List<Decision> awaited,
+      Duration patience,
+      BiConsumer<List<DecisionResult>, Optional<RefVerdict>> done) {
+    Optional<RefVerdict> unlogged =
+        Optional.<RefVerdict>of(LinkedRows.NOT_ALL_LOGGED).filter(_ -> rows.anyLeftOpen());
+    if (awaited.isEmpty()) {
+      done.accept(rows.answers(Set.of()), unlogged);
+      return;
+    }
+    refs.reserveLogged(awaited, patience)
+        .thenAcceptAsync(
+            all -> {
+              Optional<RefVerdict> open =
+                  all.each().stream().filter(RefVerdict::isUndecided).findFirst();
+              done.accept(rows.answers(all.lackingPlaces(awaited)), open.or(() -> unlogged));
+            },
+            front);
   }
 
   /** {@code withTurns} is told each id that must reserve, or get a turn, once it is logged. */

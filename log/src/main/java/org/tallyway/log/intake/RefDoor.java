@@ -3,14 +3,19 @@ package org.tallyway.log.intake;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tallyway.client.log.DecisionResult;
+import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.refs.FirstReceipts;
 import org.tallyway.log.refs.RefLookUp;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.Loop;
-import org.tallyway.runtime.flow.Stage;
 import org.tallyway.runtime.http.ResultSink;
 
 /**
@@ -18,21 +23,22 @@ import org.tallyway.runtime.http.ResultSink;
  * for a {@link RefCheck}, and all others go straight to their lanes.
  */
 final class RefDoor implements Intake {
-  /** Each check asks several lanes, and gives up on one that takes a second to answer. */
-  private static final Stage.Limits INSTANT_CHECKS = new Stage.Limits(20_000, 20_000);
+  /** Calls that name more lanes than this share one room. */
+  private static final int MOST_LANES_OF_ROOM = 2;
 
-  private static final Stage.Limits BULK_CHECKS = new Stage.Limits(2048, 20_000);
+  private record Way(boolean instant, Set<Integer> lanes) {}
 
   private final RefLookUp refs;
   private final FirstReceipts firstReceipts;
   private final Intake lanes;
-  private final Stage checks;
+
+  /** By the lanes that their checks ask first, so that a silent lane fills no room of others. */
+  private final Map<Way, CheckRoom> rooms = new ConcurrentHashMap<>();
 
   RefDoor(RefLookUp refs, FirstReceipts firstReceipts, Intake lanes) {
     this.refs = refs;
     this.firstReceipts = firstReceipts;
     this.lanes = lanes;
-    checks = new Stage(refs.loop()::nanoTime, Admission.PATIENCE, INSTANT_CHECKS, BULK_CHECKS);
   }
 
   @Override
@@ -52,20 +58,12 @@ final class RefDoor implements Intake {
   }
 
   private void check(Call call) {
-    Call.Step step = call.step().pays() ? Call.Step.LOG : call.step();
     Loop loop = call.loop();
-    var check =
-        new RefCheck(
-            refs,
-            firstReceipts,
-            step.purpose(),
-            loop,
-            (rows, done) -> lanes.take(call.with(step, rows, Answer.decided(rows.size(), done))));
     ResultSink<DecisionResult> logged =
         call.step().pays()
             ? new LinkedPayouts(call, lanes, refs)
             : (row, result) -> call.sink().put(row, new Answer.Decided(result));
-    List<Stage.Job> jobs = new ArrayList<>();
+    List<CheckRoom.Check> checks = new ArrayList<>();
     for (int next = 0; next < call.rows().size(); next += Admission.ROUND) {
       int from = next;
       List<Decision> rows =
@@ -73,15 +71,10 @@ final class RefDoor implements Intake {
       Consumer<List<DecisionResult>> tell =
           results ->
               IntStream.range(0, rows.size()).forEach(i -> logged.put(from + i, results.get(i)));
-      Consumer<List<DecisionResult>> done =
-          results -> {
-            checks.finished(call.urgency(), rows.size());
-            loop.dispatch(() -> tell.accept(results));
-          };
-      jobs.add(
-          new Stage.Job(
+      checks.add(
+          new CheckRoom.Check(
               rows.size(),
-              () -> loop.execute(() -> check.decide(rows, done)),
+              stay -> loop.execute(() -> decide(call, rows, stay, tell)),
               () ->
                   loop.execute(
                       () ->
@@ -90,6 +83,38 @@ final class RefDoor implements Intake {
                                   .map(row -> NoReceiptResults.overloaded(row.id()))
                                   .toList()))));
     }
-    checks.offer(call.urgency(), jobs);
+    rooms
+        .computeIfAbsent(wayOf(call), way -> new CheckRoom(refs.loop(), way.instant()))
+        .offer(call.urgency(), checks);
+  }
+
+  private void decide(
+      Call call, List<Decision> rows, CheckRoom.Stay stay, Consumer<List<DecisionResult>> tell) {
+    Call.Step step = call.step().pays() ? Call.Step.LOG : call.step();
+    new RefCheck(
+            refs.countedBy(stay::count),
+            firstReceipts,
+            step.purpose(),
+            call.loop(),
+            (some, done) -> lanes.take(call.with(step, some, Answer.decided(some.size(), done))))
+        .decide(
+            rows,
+            results -> {
+              stay.answered(results.stream().anyMatch(LinkedRows::awaitsRef));
+              call.loop().dispatch(() -> tell.accept(results));
+            });
+  }
+
+  private Way wayOf(Call call) {
+    if (!call.urgency().instant()) {
+      return new Way(false, Set.of());
+    }
+    WorkingLanes working = refs.questions().search().working();
+    Set<Integer> asked =
+        call.rows().stream()
+            .flatMap(row -> Stream.concat(Stream.of(row.id()), row.namedIds().stream()))
+            .map(id -> working.laneOf(Decision.hashOfId(id)))
+            .collect(Collectors.toSet());
+    return new Way(true, asked.size() <= MOST_LANES_OF_ROOM ? asked : Set.of());
   }
 }

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -46,10 +47,24 @@ public final class Questions {
 
   private final WorkingLanes working;
   private final Leaders leaders;
+  private final IntConsumer count;
 
   public Questions(WorkingLanes working, Leaders leaders) {
+    this(working, leaders, _ -> {});
+  }
+
+  private Questions(WorkingLanes working, Leaders leaders, IntConsumer count) {
     this.working = working;
     this.leaders = leaders;
+    this.count = count;
+  }
+
+  /**
+   * The same, but {@code count} is given 1 as each question leaves, and -1 once it has ended and
+   * those that follow from its answer have left.
+   */
+  public Questions countedBy(IntConsumer count) {
+    return new Questions(working, leaders, count);
   }
 
   /**
@@ -183,6 +198,7 @@ public final class Questions {
   <T> CompletableFuture<T> call(
       int lane, RpcMethod method, Wire question, Function<byte[], T> read) {
     var answer = new CompletableFuture<T>();
+    count.accept(1);
     leaders.call(
         lane,
         method,
@@ -195,6 +211,7 @@ public final class Questions {
           } else {
             answer.completeExceptionally(noLeader());
           }
+          count.accept(-1);
         });
     return answer;
   }

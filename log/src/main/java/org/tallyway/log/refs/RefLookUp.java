@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -102,6 +103,11 @@ public record RefLookUp(
    * @param last whether each counts after all others that a bank or an engine has
    */
   private record Terms(boolean evenIfWaiting, boolean last) {}
+
+  /** See {@link Questions#countedBy}. */
+  public RefLookUp countedBy(IntConsumer count) {
+    return new RefLookUp(questions.countedBy(count), operator, lane, gateways, notes, clock, loop);
+  }
 
   /** For those that a gateway has: whether each still fits, if every other such one has left. */
   CompletableFuture<Verdicts> judgeLast(List<Decision> followers) {
@@ -331,11 +337,30 @@ public record RefLookUp(
 
   /** Bars those of some ids that are free, and gives those that are known to be barred in time. */
   public CompletableFuture<Set<String>> bar(List<String> ids, Duration patience) {
-    CompletableFuture<Set<String>> barred =
-        questions.search().orBar(ids).thenApply(FoundIds::barred).exceptionally(_ -> Set.of());
-    Loop.Timer timer = loop.schedule(patience, () -> barred.complete(Set.of()));
-    barred.thenRunAsync(timer::cancel, loop);
-    return barred;
+    return orNone(patience, questions.search().orBar(ids).thenApply(FoundIds::barred));
+  }
+
+  /** Those of some ids whose own lanes say in time that their payouts have ended. */
+  public CompletableFuture<Set<String>> endedAmong(List<String> ids, Duration patience) {
+    return orNone(
+        patience,
+        questions
+            .search()
+            .briefly(ids)
+            .thenApply(
+                found ->
+                    found.payouts().values().stream()
+                        .filter(payout -> OutcomeRule.hasEnded(payout.outcome()))
+                        .map(Payout::id)
+                        .collect(Collectors.toSet())));
+  }
+
+  private CompletableFuture<Set<String>> orNone(
+      Duration patience, CompletableFuture<Set<String>> asked) {
+    CompletableFuture<Set<String>> ids = asked.exceptionally(_ -> Set.of());
+    Loop.Timer timer = loop.schedule(patience, () -> ids.complete(Set.of()));
+    ids.thenRunAsync(timer::cancel, loop);
+    return ids;
   }
 
   /** Ends a look-up that takes too long as if its lanes had not answered. */

@@ -2,6 +2,7 @@ package org.tallyway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -117,6 +118,24 @@ class FeedPagesTest {
     assertThat(rest).isNotEmpty().allMatch(event -> event.id().startsWith("late"));
     assertThat(read(Optional.of(first.next()), lane, 600))
         .isEqualTo(Stream.concat(second.events().stream(), rest.stream()).toList());
+  }
+
+  @Test
+  void aReaderThatGivesUpBeforeALongPageIsMadeGetsItWhenItAsksAgain() {
+    List<String> ids = pay("early", 3000);
+    rig.nodes.forEach(node -> node.queryTime = Duration.ofMillis(1200));
+    List<PayoutEvent> all = new ArrayList<>();
+    Optional<String> cursor = Optional.empty();
+
+    for (int tries = 0; tries < 12 && all.size() < ids.size(); tries++) {
+      CompletableFuture<EventPage> page = engine.lookUps().events(cursor, ALL, 2000);
+      if (rig.clock.runUntil(page::isDone, Duration.ofSeconds(3))) {
+        all.addAll(page.join().events());
+        cursor = Optional.of(page.join().next());
+      }
+    }
+
+    assertThat(all).extracting(PayoutEvent::id).containsExactlyInAnyOrderElementsOf(ids);
   }
 
   private List<String> pay(String prefix, int count) {

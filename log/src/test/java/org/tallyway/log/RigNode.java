@@ -77,6 +77,9 @@ final class RigNode {
   /** How long each of those reads takes, one after another. */
   Duration readTime = Duration.ZERO;
 
+  /** How long each read for the feed, a list or a caller's look-up takes. */
+  Duration queryTime = Duration.ZERO;
+
   long reads;
   private long readersFreeAt;
 
@@ -282,6 +285,14 @@ final class RigNode {
     }
   }
 
+  private void query(Runnable task) {
+    if (queryTime.isZero()) {
+      queries.execute(task);
+    } else {
+      queries.schedule(queryTime, task);
+    }
+  }
+
   private LogCore boot() {
     objects = new StoredObjects(folder, loop, loop);
     return new LogCore(
@@ -323,7 +334,7 @@ final class RigNode {
                 loop,
                 this::read,
                 loop,
-                queries,
+                this::query,
                 10_000),
             metrics));
   }

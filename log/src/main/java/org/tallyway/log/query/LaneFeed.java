@@ -82,6 +82,7 @@ final class LaneFeed {
   private final Executor readers;
   private final Leaders leaders;
   private final PagesAhead ahead;
+  private final SlowPages slow;
 
   LaneFeed(LaneAnswers answers, Lane lane, Operator operator, Executor readers, Leaders leaders) {
     this.readers = readers;
@@ -90,6 +91,7 @@ final class LaneFeed {
     this.operator = operator;
     this.leaders = leaders;
     ahead = new PagesAhead(lane, leaders.loop());
+    slow = new SlowPages(lane, leaders.loop());
   }
 
   void serve() {
@@ -108,10 +110,12 @@ final class LaneFeed {
     }
     FeedPlace place = question.after().get();
     int limit = question.limit();
+    Consumer<FeedPart> made = slow.awaiting(question);
     Consumer<Optional<FeedPart>> reply =
         read ->
             read.ifPresentOrElse(
                 part -> {
+                  made.accept(part);
                   if (part.next().seen() - place.seen() >= Math.max(LEAST_AHEAD, limit / 2)) {
                     ahead.begin(
                         new FeedPart.Question(Optional.of(part.next()), limit),
@@ -139,8 +143,9 @@ final class LaneFeed {
                 (store, page) -> page.map(found -> open(store, found, limit)),
                 part -> part.ifPresentOrElse(some -> some.thenAccept(reply), askAgain));
     var _ =
-        ahead
-            .take(question)
+        slow.answerTo(question)
+            .map(part -> completedFuture(Optional.of(part)))
+            .orElseGet(() -> ahead.take(question))
             .thenAccept(ready -> ready.ifPresentOrElse(_ -> reply.accept(ready), ask));
   }
 

@@ -33,8 +33,6 @@ class Job:
     timed: bool = False
     """Its tests have limits in real time, so it runs last, beside nothing but its like."""
     junit: bool = False
-    patient: bool = False
-    """It never reads a real clock, so a large machine runs it in the time that other jobs leave idle."""
 
     @property
     def folder(self) -> Path:
@@ -206,7 +204,7 @@ def _junit(name: str, classes: list[TestClass], cores: int, timed: bool = False,
             needs.append("build.later")
     tests = ",".join(each.qualified for each in classes)
     command = f"./tallyway test -q -Pall -pl {module} -am -Dtest={tests} -Dtallyway.job={name} {option}"
-    return Job(name, command, cores, tuple(needs), timed, junit=True, patient=module == "simulator")
+    return Job(name, command, cores, tuple(needs), timed, junit=True)
 
 
 def _old_release(commit: str) -> Job:

@@ -8,7 +8,7 @@ import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 from jobs import CLUSTER, ROOT, Job
 
@@ -17,9 +17,6 @@ PORT_BLOCKS = range(16_000, 32_000, 2_000)
 BYTES_FOR_CORE = 2 << 30
 # No job is near this on two cores. It only ends one that hangs, so that the others are still reported.
 LONGEST_SECONDS = 40 * 60
-# Clusters leave about a quarter of their cores idle. A small machine would starve a job that lives on that.
-CORES_FOR_PATIENT_JOB = 4
-LEAST_CORES_FOR_PATIENCE = 16
 
 
 @dataclass(frozen=True)
@@ -35,7 +32,6 @@ class _Running:
     process: subprocess.Popen[bytes]
     since: float
     cores: list[int]
-    """Those that no other job may take."""
     ports: socket.socket | None
 
 
@@ -75,26 +71,15 @@ class Schedule:
     def _start_what_fits(self) -> None:
         unfinished = {job.name: job for job in self._waiting + [each.job for each in self._running]}
         only_timed = all(job.timed for job in unfinished.values())
-        has_room = True
         for job in list(self._waiting):
             if unfinished.keys() & job.needs or (job.timed and not only_timed):
                 continue
-            if job.patient and len(self._cores) >= LEAST_CORES_FOR_PATIENCE:
-                self._start_beside_others(job)
-            else:
-                # Nothing overtakes a job that waits for room, or a long one would start last.
-                has_room = has_room and self._start(job)
-
-    def _start_beside_others(self, job: Job) -> None:
-        if sum(each.job.patient for each in self._running) < len(self._cores) // CORES_FOR_PATIENT_JOB:
-            self._waiting.remove(job)
-            sized = f"export JAVA_TOOL_OPTIONS=-XX:ActiveProcessorCount={job.cores}"
-            yielding = replace(job, command=f"{sized}; renice -n 19 $$ >/dev/null; {job.command}")
-            process = _launch(yielding, self._cores, None)
-            self._running.append(_Running(job, process, time.monotonic(), [], None))
+            # Nothing overtakes a job that waits for room, or a long one would start last.
+            if not self._start(job):
+                return
 
     def _start(self, job: Job) -> bool:
-        taken = {core for each in self._running for core in each.cores}
+        taken = {core for each in self._running if each.job.cores for core in each.cores}
         free = [core for core in self._cores if core not in taken]
         count = min(job.cores, len(self._cores))
         needs_ports = job.cores == 0 or job.cores >= CLUSTER
@@ -103,10 +88,9 @@ class Schedule:
         ports = _claim_ports() if needs_ports else None
         if needs_ports and not ports:
             return False
-        cores = free[:count]
+        cores = free[:count] or self._cores
         self._waiting.remove(job)
-        process = _launch(job, cores or self._cores, ports)
-        self._running.append(_Running(job, process, time.monotonic(), cores, ports))
+        self._running.append(_Running(job, _launch(job, cores, ports), time.monotonic(), cores, ports))
         return True
 
     def _collect(self) -> Iterator[Ended]:
@@ -148,8 +132,7 @@ def _launch(job: Job, cores: list[int], ports: socket.socket | None) -> subproce
             stdin=subprocess.DEVNULL,
             stdout=log,
             stderr=log,
-            # Linux shares processors evenly among sessions, whatever their priority.
-            process_group=0,
+            start_new_session=True,
         )
 
 

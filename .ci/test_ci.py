@@ -10,7 +10,7 @@ import unittest
 import jobs
 from jobs import Job
 from report import Report
-from schedule import LEAST_CORES_FOR_PATIENCE, Schedule
+from schedule import Schedule
 
 CASES = """<testsuite name="Some" time="1">
 <testcase classname="Some" name="good"/><testcase classname="Some" name="dealt">{}</testcase>
@@ -54,16 +54,6 @@ class CiTest(unittest.TestCase):
         self.assertFalse(passed)
         self.assertIn("the cause", printed)
         self.assertTrue(printed.endswith("\n1 passed, 2 failed\n"), printed)
-
-    def test_a_patient_job_runs_beside_one_that_has_every_core(self) -> None:
-        cores = sorted(os.sched_getaffinity(0))[:1] * LEAST_CORES_FOR_PATIENCE
-        patient = Job("trial.patient", "[[ $(nice) == 19 ]] && touch $OUT/ran", patient=True)
-        wait = f"for _ in {{1..600}}; do [[ -e {patient.folder}/ran ]] && exit; sleep 0.1; done; false"
-        chosen = [Job("trial.wide", wait, 1), Job("trial.next", "true"), patient]
-        for job in chosen:
-            self.addCleanup(shutil.rmtree, job.folder, ignore_errors=True)
-
-        self.assertEqual([ended.problem for ended in Schedule(chosen, cores).run()], [None] * 3)
 
     def test_a_job_that_ran_no_test_fails(self) -> None:
         self.assertFalse(self.run_all(Job("trial.empty", "true", junit=True))[0])

@@ -8,8 +8,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -60,9 +62,15 @@ public final class Proofs {
    *
    * @param readsPerProof the node's read calls, its sockets' and its other work's included
    * @param diskBytesPerProof what those reads fetched from the disk
+   * @param slowestRequestMs until the last of a request's slots was proved
+   * @param askedAgain how often a slot was answered with {@code retry}, and sent again
    */
   public record Pass(
-      long proofsPerS, double readsPerProof, long diskBytesPerProof, long slowestRequestMs) {}
+      long proofsPerS,
+      double readsPerProof,
+      long diskBytesPerProof,
+      long slowestRequestMs,
+      long askedAgain) {}
 
   /** One account's history, fetched and verified. */
   public record Statement(long entries, long ms) {}
@@ -148,6 +156,7 @@ public final class Proofs {
   private Pass pass(List<List<Long>> requests, int proofs) throws IOException {
     var waiting = new ConcurrentLinkedQueue<>(requests);
     var slowestMs = new AtomicLong();
+    var askedAgain = new AtomicLong();
     Io before = io();
     var clock = new Stopwatch();
     new BlockingTasks()
@@ -156,9 +165,11 @@ public final class Proofs {
             _ -> {
               for (List<Long> slots = waiting.poll(); slots != null; slots = waiting.poll()) {
                 var wait = new Stopwatch();
-                HttpResult result = site.http().send(request(slots)).join();
+                var results = new HashMap<Long, JsonValue>();
+                askedAgain.addAndGet(
+                    ProofRequest.run(slots, this::ask, PATIENCE, results::put, faults));
                 slowestMs.accumulateAndGet(wait.millis(), Math::max);
-                check(slots, result);
+                results.forEach(this::check);
               }
             })
         .finish();
@@ -168,27 +179,24 @@ public final class Proofs {
         rate,
         Math.rint(10.0 * (double) (after.reads() - before.reads()) / proofs) / 10,
         (after.diskBytes() - before.diskBytes()) / proofs,
-        slowestMs.get());
+        slowestMs.get(),
+        askedAgain.get());
   }
 
-  private Request request(List<Long> slots) {
+  private Optional<List<JsonValue>> ask(List<Long> slots) {
     byte[] body = SlotList.json(slots.stream().map(slot -> new SlotId(lane, slot)).toList());
-    return Request.post(server.node().url(), ArchivePaths.PROOFS, body, PATIENCE);
+    Request request = Request.post(server.node().url(), ArchivePaths.PROOFS, body, PATIENCE);
+    return site.http().send(request).join() instanceof HttpResult.Answered(Response response)
+            && response.status() == 200
+        ? Optional.of(Results.read(response.body(), slots.size(), proof -> proof))
+        : Optional.empty();
   }
 
-  private void check(List<Long> slots, HttpResult result) {
-    if (!(result instanceof HttpResult.Answered(Response response)) || response.status() != 200) {
-      faults.add("a request for proofs failed");
-      return;
-    }
-    List<JsonValue> proofs = Results.read(response.body(), slots.size(), proof -> proof);
-    for (int i = 0; i < slots.size(); i++) {
-      try {
-        faults.unless(
-            proves(proofs.get(i), slots.get(i)), "a proof does not lead to its checkpoint");
-      } catch (InvalidException | JsonException unsound) {
-        faults.add("a proof is missing or malformed: " + unsound.getMessage());
-      }
+  private void check(long slot, JsonValue proof) {
+    try {
+      faults.unless(proves(proof, slot), "a proof does not lead to its checkpoint");
+    } catch (InvalidException | JsonException unsound) {
+      faults.add("a proof is missing or malformed: " + unsound.getMessage());
     }
   }
 

@@ -3,7 +3,7 @@
 import re
 import xml.etree.ElementTree as ElementTree
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -11,6 +11,9 @@ OUT = ROOT / ".build" / "ci"
 
 ONE_THREAD = 2  # The second core is for Java's compiler and collector.
 CLUSTER = 4
+# These run over 25 nodes and start some under load. On a slow host, so many idle nodes would fill
+# four cores, and a start would outlast the bond's deadline. See journal/quick-ci.md.
+LARGE_CLUSTERS = {"e2e.AbsentReplicaTest": 8, "e2e.GrowthTest": 8}
 # Nodes get the Java options of a large machine only from this many cores.
 TIMED = 16
 
@@ -67,9 +70,20 @@ def builds() -> list[Job]:
 
 def checks(wanted: Callable[[str], bool]) -> list[Job]:
     """The jobs with a wanted name, and those that run the wanted test classes."""
-    jobs = [job for job in builds() + _lints() + _other_tests() if wanted(job.name)]
+    others = [job for job in builds() + _lints() + _other_tests() if wanted(job.name)]
+    return others + _java_tests(wanted, lambda _: True)
+
+
+def quick_tests(wanted: Callable[[str], bool]) -> list[Job]:
+    """The same for the tests that Maven runs without `-Pall`. They need only Java and Maven."""
+    jobs = _java_tests(wanted, lambda test: not test.marked(r'Tag\("long"\)'))
+    return [replace(job, command=job.command.replace(" -Pall ", " ")) for job in jobs]
+
+
+def _java_tests(wanted: Callable[[str], bool], included: Callable[[TestClass], bool]) -> list[Job]:
+    jobs: list[Job] = []
     for module in _modules():
-        classes = _test_classes(module)
+        classes = [each for each in _test_classes(module) if included(each)]
         shared = f"{module}.SharedCluster"
         chosen = [
             each
@@ -179,7 +193,10 @@ def _dealt(module: str, classes: list[TestClass]) -> list[Job]:
 
 def _parts(test: TestClass) -> list[Job]:
     timed = test.marked(r'Tag\("timed"\)') is not None
-    cores = TIMED if timed else CLUSTER
+    cores = TIMED if timed else LARGE_CLUSTERS.get(test.name, CLUSTER)
+    if test.module == "simulator":
+        # It reads no real clock, and on more cores leaves about half of them idle.
+        cores = 1
     split = test.marked(r"InParts\((\d+)\)")
     if not split:
         return [_junit(test.name, [test], cores, timed)]
@@ -198,7 +215,7 @@ def _junit(name: str, classes: list[TestClass], cores: int, timed: bool = False,
         if re.search(r"\b(Parties|Release)\b", sources):
             needs.append("build.archive")
             option += f' -Dtallyway.archive="{OUT}/build.archive"'
-        if re.search(r"\wReleases?\b", sources):
+        if re.search(r"\b(?!Same)\w+Releases?\b", sources):
             needs += [_old_release(commit).name for commit in _old_commits()]
         if "build-later-release" in sources:
             needs.append("build.later")

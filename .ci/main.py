@@ -11,7 +11,7 @@ from fnmatch import fnmatchcase
 import jobs
 from jobs import Job
 from report import Report
-from schedule import Schedule, usable_cores
+from schedule import Schedule, granted_cores, usable_cores
 
 USUAL_SECONDS = jobs.ROOT / ".ci/seconds.json"
 # A job that was never timed may be long, so it starts early.
@@ -22,16 +22,18 @@ def _arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog=".ci/run", description="See .ci/README.md.")
     parser.add_argument("names", nargs="*", help="jobs, modules or test classes (all)")
     parser.add_argument("--list", action="store_true", help="name the jobs, and run none")
+    parser.add_argument("--quick", action="store_true", help="only the tests of `./tallyway test`")
     parser.add_argument("--no-build", action="store_true", help="use the builds of the last run")
     parser.add_argument("--record", action="store_true", help="keep the times, to start long jobs first")
     return parser.parse_args()
 
 
-def _chosen(names: list[str]) -> list[Job]:
+def _chosen(names: list[str], quick: bool = False) -> list[Job]:
     """A name stands for whole words between dots, so `lint` and `DrillsTest` both work."""
 
     def matching(patterns: list[str]) -> list[Job]:
-        return jobs.checks(lambda name: any(fnmatchcase(f".{name}.", f"*.{each}.*") for each in patterns))
+        choose = jobs.quick_tests if quick else jobs.checks
+        return choose(lambda name: any(fnmatchcase(f".{name}.", f"*.{each}.*") for each in patterns))
 
     for name in names:
         if not matching([name]):
@@ -42,7 +44,8 @@ def _chosen(names: list[str]) -> list[Job]:
 def main() -> int:
     arguments = _arguments()
     usual: dict[str, int] = json.loads(USUAL_SECONDS.read_text())
-    checks = sorted(_chosen(arguments.names), key=lambda job: -usual.get(job.name, UNKNOWN_SECONDS))
+    checks = _chosen(arguments.names, arguments.quick)
+    checks.sort(key=lambda job: -usual.get(job.name, UNKNOWN_SECONDS))
     if arguments.no_build:
         checks = [replace(job, needs=()) for job in checks]
     builds = [
@@ -54,7 +57,7 @@ def main() -> int:
         return 0
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    cores = usable_cores()
+    cores = granted_cores() if arguments.quick else usable_cores()
     print(f"{len(chosen)} jobs on {len(cores)} cores. Their logs are in {jobs.OUT.relative_to(jobs.ROOT)}.")
     began = time.monotonic()
     report = Report()

@@ -9,12 +9,14 @@ import time
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass
+from pathlib import Path
 
 from jobs import CLUSTER, ROOT, Job
 
 # Above the ports that older releases pick for themselves, and below those of outgoing connections.
 PORT_BLOCKS = range(16_000, 32_000, 2_000)
 BYTES_FOR_CORE = 2 << 30
+CONTAINER = Path("/sys/fs/cgroup")
 # No job is near this on two cores. It only ends one that hangs, so that the others are still reported.
 LONGEST_SECONDS = 40 * 60
 
@@ -39,6 +41,18 @@ def usable_cores() -> list[int]:
     """This process's cores, or as many as the memory can serve."""
     memory = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
     return sorted(os.sched_getaffinity(0))[: max(1, memory // BYTES_FOR_CORE)]
+
+
+def granted_cores() -> list[int]:
+    """The same within a container's limits, for a machine that was not set up for CI."""
+    cores = usable_cores()
+    # Each file says "max" where there is no limit.
+    with suppress(OSError, ValueError):
+        del cores[max(1, int((CONTAINER / "memory.max").read_text()) // BYTES_FOR_CORE) :]
+    with suppress(OSError, ValueError):
+        quota, period = map(int, (CONTAINER / "cpu.max").read_text().split())
+        del cores[max(1, quota // period) :]
+    return cores
 
 
 class Schedule:

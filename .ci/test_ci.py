@@ -33,6 +33,15 @@ class CiTest(unittest.TestCase):
             if any(f"  @{mark}" in file.read_text() for mark in ("Test\n", "ParameterizedTest", "Property")):
                 self.assertTrue(f".{file.stem} " in commands, file)
 
+    def test_the_quick_jobs_need_only_maven_and_leave_out_only_long_classes(self) -> None:
+        quick = jobs.quick_tests(lambda _: True)
+        commands = " ".join(job.command for job in quick).replace(",", " ")
+        self.assertNotIn("-Pall", commands)
+        self.assertEqual({need for job in quick for need in job.needs}, {"build.classes", "build.launcher"})
+        for file in jobs.ROOT.glob("*/src/test/java/**/*Test.java"):
+            if '\n@Tag("long")' not in file.read_text():
+                self.assertIn(f".{file.stem} ", commands)
+
     def test_each_known_issue_names_tests_that_are_expected_to_fail(self) -> None:
         section = (jobs.ROOT / "docs/known-issues.md").read_text().split("\n## ")[0]
         issues = [line for line in section.splitlines() if line.startswith(("|", "- "))][2:]

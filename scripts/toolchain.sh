@@ -58,6 +58,13 @@ run_maven() {
   MAVEN_OPTS=$options mvn -B --no-transfer-progress "$@"
 }
 
+# Becomes CI's scheduler, which runs jobs side by side. See .ci/README.md.
+run_jobs() {
+  # Two Mavens that fetch the same file would otherwise write to one unfinished copy of it.
+  export MAVEN_OPTS="${MAVEN_OPTS-$QUICK_MAVEN} -Daether.connector.resumeDownloads=false"
+  exec python3 -u "$root/.ci/main.py" "$@"
+}
+
 # Compiles the module $1 with its tests, and prints the class path that runs them.
 test_classpath() {
   run_maven -q -f "$root" -pl "$1" -am test-compile \

@@ -1,7 +1,6 @@
 package org.tallyway.records;
 
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -25,11 +24,6 @@ import org.tallyway.runtime.metrics.FreeDisk;
 
 /** Reads the lanes over HTTP, each from a follower while it has one. */
 final class HttpLanes {
-  private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(2);
-
-  /** Old history may have to come from an object store. */
-  private static final Duration LONGEST_TIMEOUT = Duration.ofSeconds(30);
-
   private static final long STAY_WITH_LEADER_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long TRUST_AGE_NANOS = Duration.ofMinutes(1).toNanos();
 
@@ -52,7 +46,7 @@ final class HttpLanes {
   private final class Source implements LaneSource {
     private final int lane;
     private final AtomicInteger turn = new AtomicInteger();
-    private final AtomicInteger timeouts = new AtomicInteger();
+    private final PageTimeout timeout = new PageTimeout();
     private long leftLeaderNanos = System.nanoTime() - STAY_WITH_LEADER_NANOS;
     private long trustNanos = System.nanoTime() - TRUST_AGE_NANOS;
 
@@ -115,20 +109,17 @@ final class HttpLanes {
         throw Problem.unavailable("Its nodes are not known yet.");
       }
       Node node = replicas.get(Math.floorMod(turn.get(), replicas.size()));
-      Duration timeout =
-          Collections.min(
-              List.of(
-                  FIRST_TIMEOUT.multipliedBy(1L + timeouts.get() / replicas.size()),
-                  LONGEST_TIMEOUT));
+      long began = System.nanoTime();
       HttpResult result =
-          http.send(Request.get(node.url(), query.text(), timeout).withToken(token.get())).join();
+          http.send(Request.get(node.url(), query.text(), timeout.next()).withToken(token.get()))
+              .join();
       if (result instanceof HttpResult.Answered(Response response) && response.status() == 200) {
-        timeouts.set(0);
+        timeout.answeredAfter(Duration.ofNanos(System.nanoTime() - began));
         return response.body();
       }
       turn.incrementAndGet();
       if (result instanceof HttpResult.Unknown) {
-        timeouts.incrementAndGet();
+        timeout.missed();
       }
       throw Problem.unavailable(
           result instanceof HttpResult.Answered(Response response)

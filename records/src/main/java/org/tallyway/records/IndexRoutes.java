@@ -1,5 +1,6 @@
 package org.tallyway.records;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,12 @@ record IndexRoutes(Answers answers, Executor threads) {
 
   /** About 1.5 MB, and 13 MB of the longest decisions. */
   private static final int ROWS_IN_BYTES = 8192;
+
+  /**
+   * A question that has waited this long for a thread waits for no lane. Or else the queue would
+   * grow until every caller had given up before it was told why the index is behind.
+   */
+  private static final long QUEUED_NANOS = Duration.ofSeconds(1).toNanos();
 
   static final long END_OF_TIME_MS = Instant.parse("9999-12-31T00:00:00Z").toEpochMilli();
 
@@ -69,21 +76,25 @@ record IndexRoutes(Answers answers, Executor threads) {
         .get(
             path,
             Routes.Access.INDEX,
-            call ->
-                threads.execute(
-                    () ->
-                        call.guard(
-                            () -> {
-                              try {
-                                call.respond(answer.apply(call));
-                              } catch (DamagedException damage) {
-                                // The guard would answer 500, and go on with the same files.
-                                Thread.currentThread()
-                                    .getUncaughtExceptionHandler()
-                                    .uncaughtException(Thread.currentThread(), damage);
-                                throw damage;
-                              }
-                            })));
+            call -> {
+              long cameAt = System.nanoTime();
+              threads.execute(() -> call.guard(() -> respond(call, answer, cameAt)));
+            });
+  }
+
+  private void respond(Exchange call, Function<Exchange, Response> answer, long cameAt) {
+    if (System.nanoTime() - cameAt >= QUEUED_NANOS) {
+      answers.lanes().requireCurrent();
+    }
+    try {
+      call.respond(answer.apply(call));
+    } catch (DamagedException damage) {
+      // The guard would answer 500, and go on with the same files.
+      Thread.currentThread()
+          .getUncaughtExceptionHandler()
+          .uncaughtException(Thread.currentThread(), damage);
+      throw damage;
+    }
   }
 
   private Response search(Exchange call) {

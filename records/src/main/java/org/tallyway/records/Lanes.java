@@ -108,6 +108,15 @@ final class Lanes implements AutoCloseable {
     return Optional.empty();
   }
 
+  /** Throws the 503 at once if there is an {@link #obstacle}. */
+  void requireCurrent() {
+    obstacle()
+        .ifPresent(
+            why -> {
+              throw Problem.unavailable(why);
+            });
+  }
+
   /**
    * Reads an index that is at most 5 s behind, or throws the 503. It has all from before the
    * instant, which is the lanes' own word: a decision is dated before it is committed, so no clock
@@ -124,11 +133,7 @@ final class Lanes implements AutoCloseable {
     }
     return reading(
         () -> {
-          obstacle()
-              .ifPresent(
-                  why -> {
-                    throw Problem.unavailable(why);
-                  });
+          requireCurrent();
           long untilMs = Long.MAX_VALUE;
           for (int lane = 0; lane < followers.size(); lane++) {
             untilMs = Math.min(untilMs, closedBefore(followers.get(lane)));

@@ -32,4 +32,8 @@ No sliding second is over the limit, through a cut and a change of leader too. I
 ## Checked independently
 
 No second was over the limit in 30 s of random elections and cuts, with the work jumping between six gateways. Only the first shard is asked, so more shards lend no more.
-By reading, while an eighth gateway is being listed, seven that still have the old trust file share the whole limit, and the eighth may borrow nine tenths beside them. That ends when they have the new file.
+While an eighth gateway is being listed, seven that still have the old trust file share the whole limit, and the eighth may borrow nine tenths beside them. That ends when they have the new file.
+A marked test shows it: the bank got 1,088 requests in one second, with a limit of 600.
+
+It is not fixed, since no gateway knows which trust file the others have. Gateways with equal parts could report their use to the lender, but every small deployment would pay for those calls, and the seven would still keep their whole parts.
+For the same reason any added gateway puts its own part on top of the limit for that time.

@@ -1,6 +1,7 @@
 package org.tallyway.gateway.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -106,6 +107,20 @@ class BorrowedRateTest {
     assertThat(mostInASecond()).isBetween(450, 600);
   }
 
+  /** Expected to fail: seven share the whole limit, and the eighth borrows beside them. */
+  @Test
+  void theLimitHoldsWhileOnlyTheEighthGatewayHasTheNewTrustFile() {
+    List<BankDesk> desks =
+        IntStream.range(0, 8).mapToObj(i -> desk(i, 600, i < 7 ? 7 : 8)).toList();
+    side.runFor(Duration.ofSeconds(2));
+
+    offer(desks, 4800, 4);
+
+    int most = mostInASecond();
+    assertThatThrownBy(() -> assertThat(most).isLessThanOrEqualTo(600))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void anIdleGatewayHasItsEnquiriesAnswered() {
     BankDesk desk = start(1, 600).getFirst();
@@ -168,18 +183,19 @@ class BorrowedRateTest {
   }
 
   private List<BankDesk> start(int count, int limit) {
-    List<BankDesk> desks = IntStream.range(0, count).mapToObj(i -> desk(i, limit)).toList();
+    List<BankDesk> desks =
+        IntStream.range(0, count).mapToObj(i -> desk(i, limit, GATEWAYS)).toList();
     side.runFor(Duration.ofSeconds(2));
     return desks;
   }
 
-  private BankDesk desk(int number, int limit) {
+  private BankDesk desk(int number, int limit, int listed) {
     var share =
         new RateShare(
             loop,
             "bank",
             limit,
-            () -> GATEWAYS,
+            () -> listed,
             side.ledgerAs(nameOf(number), Role.GATEWAY)::borrowRate);
     var standing =
         new Standing(

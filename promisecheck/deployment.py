@@ -15,6 +15,8 @@ from promisecheck.formats.codec import parse64
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 FOUNDING_BANKS = 14
+SIDE_BANKS = FILE_BANK, MIRROR_BANK = "filebank", "mirror-old"
+"""Only the treasury pays through these, so they are not among a trust file's `banks`."""
 
 
 @dataclass(frozen=True)
@@ -54,7 +56,7 @@ class Trust:
         self._written_ns, trust = written_ns, json.loads(self._path.read_text())
         self.genesis = parse64(trust["genesis"], Genesis.read)
         self.authorities = "".join(party["authority"] for party in trust["parties"])
-        self.banks: list[str] = [bank["name"] for bank in trust["banks"]]
+        self.banks: list[str] = [bank["name"] for bank in trust["banks"] if bank["name"] not in SIDE_BANKS]
         self.unfenced_banks = self.banks[:FOUNDING_BANKS:2]
         """Those that may need a person, in a plan that strands transfers: no fences, and no lasting keys."""
         self.watch_keys = {
@@ -107,6 +109,9 @@ class Deployment(Trust):
         return list(
             json.loads((self.settings_dir(self.role("gateway")[0]) / "node.json").read_text())["banks"]
         )
+
+    def bank_options(self, name: str) -> dict[str, str]:
+        return next(dict(bank["options"]) for bank in self._bank_settings() if bank["name"] == name)
 
     def banks_with_keys(self) -> set[str]:
         return {bank["name"] for bank in self._bank_settings() if bank["adapter"].endswith("_keys")}

@@ -23,6 +23,7 @@ from promisecheck.faults.outside import movable_clock, shorten_age_limit
 from promisecheck.faults.plans import ACTIONS, NEED_DISKS, NEED_NETWORK, NEED_SITES, Plan, action_of
 from promisecheck.faults.processes import twin_of
 from promisecheck.faults.refounding import keep_first_disks
+from promisecheck.faults.side_banks import add_side_banks
 from promisecheck.faults.stalling import spread_over_sites
 from promisecheck.faults.stores import open_stores
 from promisecheck.faults.stranding import forbid_fences
@@ -117,12 +118,14 @@ class LocalRun:
         twins = [twin_of(node) for node in deployment.role("log") if "twin" in actions]
         try:
             cluster.open()
+            if "treasury" in actions:
+                add_side_banks(cluster)
             hastily = "pay-anew-hastily" in actions
             anew = hastily or "pay-anew" in actions
             naming = "name-seals" in actions
             load = Load(deployment, first_launcher, record, self.rate, self.seed, anew, hastily, naming)
             load = replace(load, brakes="brakes" in actions, races="rivals" in actions)
-            load = replace(load, office="office" in actions)
+            load = replace(load, office="office" in actions, treasury="treasury" in actions)
             with load.running(twins):
                 self._inject(cluster, isolation, line, record)
             collect_ending(

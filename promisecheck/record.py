@@ -190,6 +190,11 @@ class Record:
         return self.directory / "office.jsonl.gz"
 
     @property
+    def treasury(self) -> Path:
+        """The same for the treasury, with its bank that takes files and its old system."""
+        return self.directory / "treasury.jsonl.gz"
+
+    @property
     def books(self) -> Path:
         """The index's whole export at the end, in a run with a back office."""
         return self.directory / "books.jsonl.gz"

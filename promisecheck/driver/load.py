@@ -20,6 +20,7 @@ from promisecheck.driver.office import run_office
 from promisecheck.driver.payouts import run_feed
 from promisecheck.driver.payroll import run_payroll
 from promisecheck.driver.statements import run_statement_readers
+from promisecheck.driver.treasury import run_treasury
 from promisecheck.record import Json, Record, Run
 
 DECISIONS_A_CLIENT = 1000
@@ -42,6 +43,7 @@ class Load:
     races: bool = False
     """Whether that engine also races releases and reissues."""
     office: bool = False
+    treasury: bool = False
 
     @contextmanager
     def running(self, more_logs: list[Node]) -> Iterator[None]:
@@ -69,6 +71,9 @@ class Load:
         if self.office:
             office = (self.deployment, self.record, stop_clients)
             clients.append(context.Process(target=run_office, args=office))
+        if self.treasury:
+            treasury = (self.deployment, self.record, stop_clients)
+            clients.append(context.Process(target=run_treasury, args=treasury))
         for process in (observer, *clients):
             process.start()
         try:

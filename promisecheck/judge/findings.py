@@ -53,6 +53,9 @@ class Promise(Enum):
     AGE_LIMIT = "a payout past its age waits for a person"
     PAID_ANEW = "paying anew when invited pays no worker twice"
     BRAKES = "nothing passes a limit, or leaves unapproved"
+    HELD_BACK = "a stopped wage waits until a person lets it go"
+    FILES = "a file has each payment once, and reports hold"
+    MIRROR = "a mirror moves no money, and tells the truth"
     AGELESS = "a frozen or queued payout does not age"
     SCOPES = "a token does nothing beyond its scopes"
     REVOKED = "no node takes a revoked token"
@@ -88,6 +91,9 @@ OCCASIONAL = {
     Promise.AGE_LIMIT,
     Promise.PAID_ANEW,
     Promise.BRAKES,
+    Promise.HELD_BACK,
+    Promise.FILES,
+    Promise.MIRROR,
     Promise.KEYS,
     Promise.MEMBERS,
     Promise.PAUSE,

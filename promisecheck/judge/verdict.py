@@ -25,6 +25,7 @@ from promisecheck.judge.sealed import SealedLane
 from promisecheck.judge.slashes import judge_slashes
 from promisecheck.judge.spans import Spans
 from promisecheck.judge.terms import judge_funding, judge_rates, judge_retry_after
+from promisecheck.judge.treasury import Treasury
 from promisecheck.judge.upgrade import Upgrade
 from promisecheck.judge.upkeep import Upkeep
 from promisecheck.judge.wages import judge_wages
@@ -118,6 +119,13 @@ def judge(record: Record, timed: bool) -> Verdict:
         brakes.judge()
         brakes.require_every_event()
         verdict.totals.update({f"answers that said {event}": n for event, n in brakes.events.items()})
+    if record.treasury.exists():
+        paid = [each for page in play(record.transfers(run.employer)) for each in page.got["transfers"]]
+        feed = play(record.events(run.employer))
+        treasury = Treasury(play(record.treasury), paid, feed, facts.bank_clock, findings)
+        treasury.judge()
+        treasury.require_every_sight()
+        verdict.totals.update({f"of {sight}": n for sight, n in treasury.sights.items() if n})
     if record.office.exists():
         judge_office(record, run, faults, ending, findings)
     require_outwaited(faults, verdict.outwaited, findings)

@@ -105,7 +105,7 @@ def _java_tests(wanted: Callable[[str], bool], included: Callable[[TestClass], b
 def _lints() -> list[Job]:
     python = ".ci board/model ledger/model runtime/model promisecheck realday examples"
     python += " scripts/cost-of-a-payment scripts/restart-figures scripts/outage-figures"
-    python += " scripts/feed-figures"
+    python += " scripts/feed-figures scripts/upgrade-trial"
     return [
         # A module that stopped at a warning would hide those above it, so the warnings are read here.
         # They are printed only when a class is compiled, so no earlier class may be left.
@@ -137,6 +137,7 @@ def _lints() -> list[Job]:
             "mypy --strict .ci/*.py board/model ledger/model runtime/model examples/python/*.py"
             " && mypy --strict scripts/cost-of-a-payment && mypy --strict scripts/outage-figures"
             " && mypy --strict scripts/restart-figures && mypy --strict scripts/feed-figures"
+            " && mypy --strict scripts/upgrade-trial"
             " && mypy --config-file promisecheck/pyproject.toml -p promisecheck -p realday",
         ),
         Job("lint.web", "cd web && npm run lint", needs=("build.npm",)),

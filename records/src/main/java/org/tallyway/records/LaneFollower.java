@@ -46,6 +46,7 @@ final class LaneFollower {
   private final LaneIndex index;
   private final LaneSource source;
   private final Shared shared;
+  private final FirstPlace firstPlace;
   private long checkedFromMs;
 
   /** While the index is behind, the next page is read as this one is written. */
@@ -68,6 +69,7 @@ final class LaneFollower {
     this.index = index;
     this.source = source;
     this.shared = shared;
+    firstPlace = new FirstPlace(source);
   }
 
   LaneIndex index() {
@@ -227,7 +229,7 @@ final class LaneFollower {
 
   private void dropOld(long keptFromMs) {
     if (index.progress().equals(LaneIndex.Progress.NEW)) {
-      index.beginAt(keptFromMs(index.newestInLaneMs()));
+      index.beginAt(firstPlace.find(this::keptFromMs));
     } else if (keptFromMs != checkedFromMs) {
       if (index.hasRowsBefore(keptFromMs)) {
         alone(() -> index.dropBefore(keptFromMs));

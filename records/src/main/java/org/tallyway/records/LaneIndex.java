@@ -111,31 +111,14 @@ final class LaneIndex {
   }
 
   /** Has an empty index pass over the decisions that it would not keep. */
-  void beginAt(long keptFromMs) {
-    long low = lastBefore(keptFromMs - CLOCK_SLACK_MS).map(last -> last.slot() + 1).orElse(0L);
+  void beginAt(FirstPlace.Found first) {
+    long low = first.slot();
     if (low > 0) {
-      listedFromMs = keptFromMs;
-      write(new Batch(), new Progress(new LanePage.Place(low, 0, Hash.ZERO), 0, keptFromMs, low));
+      listedFromMs = first.keptFromMs();
+      write(
+          new Batch(),
+          new Progress(new LanePage.Place(low, 0, Hash.ZERO), 0, first.keptFromMs(), low));
     }
-  }
-
-  /** When the lane's newest decision was logged, or 0. */
-  long newestInLaneMs() {
-    return lastBefore(Long.MAX_VALUE).map(LoggedDecision::loggedAtMs).orElse(0L);
-  }
-
-  private Optional<LoggedDecision> lastBefore(long utcMs) {
-    Optional<LoggedDecision> last = Optional.empty();
-    for (long low = 0, high = Decoder.MAX_NUMBER, probe = 0; low < high; probe = (low + high) / 2) {
-      List<LoggedDecision> next = source.decisions(probe);
-      if (!next.isEmpty() && next.getFirst().loggedAtMs() < utcMs) {
-        last = Optional.of(next.getFirst());
-        low = next.getFirst().slot() + 1;
-      } else {
-        high = probe;
-      }
-    }
-    return last;
   }
 
   /** False if the lane no longer has the history that this index was built from. */

@@ -347,3 +347,8 @@ These are as strict:
 
 Some went with their rule, since peers from before 0.4.0 are now refused: `OlderWatchesTest`, and parts of `ObstaclesTest`, `WatchCoverTest`, `SurveyTest`, `RecordedTest` and `TlsRpcTest`.
 `LiveFuzzTest` refuses a peer that is two versions ahead, since the next one is now served. The other changes only follow a new signature or add a case.
+
+## `AbsentReplicaTest` reads its report with a plain parser
+
+It failed at random with "There are too many fields", before any assertion: `bench`'s report has a field for each length of wait, and `Json` refuses over 128. That field is documented in 0.4.0, so it stays.
+The test still requires `wrong` and `unfinished` to be present and 0. Its load, faults and limits are the same. See [quick-ci](quick-ci.md#three-failures-on-a-host-half-as-fast).

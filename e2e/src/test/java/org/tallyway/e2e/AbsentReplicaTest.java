@@ -2,6 +2,8 @@ package org.tallyway.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,9 +62,12 @@ class AbsentReplicaTest {
       }
 
       // It exits with 1, since payouts that found no node at first count as refused.
-      JsonValue report = load.await().json();
-      assertThat(report.number("wrong")).isZero();
-      assertThat(report.number("unfinished")).isZero();
+      // Its report has a field for each length of wait, which can be more than `Json` reads.
+      JsonNode report = new ObjectMapper().readTree(load.await().out());
+      assertThat(report.required("wrong").toString()).as("wrong").isEqualTo("0");
+      assertThat(report.required("unfinished").toString())
+          .as(() -> "unfinished, after " + status(cluster).number("convictions") + " convictions")
+          .isEqualTo("0");
       assertThat(cluster.paidIds()).hasSizeGreaterThanOrEqualTo(30 * RATE).doesNotHaveDuplicates();
       Node copied = Trust.read(copy.trust()).node(rest.getFirst().node().name()).orElseThrow();
       String body = "{\"decisions\": [" + Payroll.decision("copy", "pay", "A1") + "]}";

@@ -85,12 +85,13 @@ class Schedule:
     def _start_what_fits(self) -> None:
         unfinished = {job.name: job for job in self._waiting + [each.job for each in self._running]}
         only_timed = all(job.timed for job in unfinished.values())
+        blocked = False
         for job in list(self._waiting):
             if unfinished.keys() & job.needs or (job.timed and not only_timed):
                 continue
-            # Nothing overtakes a job that waits for room, or a long one would start last.
-            if not self._start(job):
-                return
+            # Small jobs fill the gaps. No cluster overtakes another, or a large one would start last.
+            if not blocked or job.cores < CLUSTER:
+                blocked |= not self._start(job)
 
     def _start(self, job: Job) -> bool:
         taken = {core for each in self._running if each.job.cores for core in each.cores}

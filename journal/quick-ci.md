@@ -68,5 +68,41 @@ Every promise is checked on every seed that it runs.
 
 ## The simulator in idle time
 
-With 150 jobs, CI is short of cores. So the simulator's jobs now take none of their own, and run at the lowest priority beside the clusters. The one whole run since took 24 min 28 s, against 20 min 27 s before.
-Five new cluster jobs added 457 s of four cores, and the old ones took a tenth longer, perhaps because of their new neighbours. The same commit was not run the old way, so **no gain is shown.**
+With 150 jobs, CI is short of cores. So the simulator's jobs were given none of their own, and ran at the lowest priority beside the clusters. The one whole run took 24 min 28 s, against 20 min 27 s before.
+Five new cluster jobs added 457 s of four cores, and the old ones took a tenth longer. The same commit was not run the old way, so no gain was shown.
+**It was taken out again.** Where priorities have no effect, it takes the cores of clusters that have deadlines, and the first run on a slower host failed three tests.
+
+## Three failures on a host half as fast
+
+An idle cluster of 19 nodes uses 1.3 cores in its first minute, and 0.8 later. A profile of a board node, a ledger node and a log node showed no one cause: it is timers, heartbeats and blocks.
+That cost does not shrink when the host is slow. So at half the speed, some 27 nodes leave little of four cores, and whatever else must be done takes far more than twice as long.
+
+| Test | Cause | Mend |
+| --- | --- | --- |
+| `AbsentReplicaTest` left 1,617 payouts unfinished | Beside another cluster on its four cores, it left 1,783. The four replicas took about 15 s to start, 8 to 14 s for the roll call, and led 9 s after the operator was convicted of a missed seal. So the lane had stopped, as it must. With the cores to itself, the roll call and the election took 0.5 s. | Eight cores |
+| `GrowthTest` ran out of its 15 minutes in `board audit` | The audit stops at the height that it read first, so a growing board cannot outrun it. Twelve audits of 450 blocks under load took 1.4 to 4.3 s. The test starts about 20 nodes one after another under load, and a start went from 4 s to 15 s once the cores were shared. It was not reproduced: on shared cores it passed in 448 s. | Eight cores |
+| `ScaleTest` called 277 proofs malformed | The test store makes each window when it is asked for, and took longer than a node waits. The node answered `retry`, as the API says, and `scale proofs` read that as a proof. A store paused for 9 s gave the same fault. | The tool asks again, and counts how often. A slot that is not proved within a minute of the last is a fault. |
+
+With eight processors' settings on four real cores, `GrowthTest` took 241 s. `AbsentReplicaTest` went on in time, and then showed a fault of its own: it read `bench`'s report with the parser for requests,
+which refuses an object of over 128 fields. `counts_by_added_ms` has one for each length of wait, and a stall of 15 s can give about 170. It now uses a plain parser.
+
+No test's limits, timing, workload or seed changed.
+
+## Where the cores go
+
+`AbsentReplicaTest` kept 86% of its four cores busy, so clusters cannot be packed closer. Starting a cluster costs about 70 processor seconds.
+
+| Tried | Result |
+| --- | --- |
+| One core for each class of the simulator, for four | Kept. Three classes took 138, 138 and 187 core seconds, for 264, 336 and 260. |
+| Small jobs overtake a cluster that waits for room | Kept. It saves 25 s when the recorded times are replayed, and was not timed in a real run. |
+| The optimising compiler for `lint.java` | 739 processor seconds, where the quick one needs at most 736. |
+| Later compiling, less inlining, or no huge pages in nodes | A start took 76, 75 and 84 processor seconds, against 69 and 76. |
+| One core for a module's tests | Not tried. Some wait for real threads, and it could save 40 s at most. |
+
+The replay gives about 23 minutes on 32 cores, so **the aim of 20 is missed.** What is left is to make a node's start cheaper, or to share more clusters among tests.
+
+## The quick tests
+
+Maven's `-T` holds a module back until the tests of those below it have ended, and the modules form nearly a chain. It would also let the simulator starve a cluster.
+So `./tallyway test` gives its classes to CI's scheduler, where that can run and there are four cores, and otherwise runs Maven as before.

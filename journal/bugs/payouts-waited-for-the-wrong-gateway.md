@@ -16,3 +16,7 @@ So these payouts wait, up to their age limit.
 **Cost.** While a bank is down or some gateway lacks one, the sender decrypts each receipt to find its bank. A cash-out's first try may still meet the gateway that is cut off. It is answered `pending`, and the backlog pays it.
 
 **Tests.** In `SenderTest`: `aFarGatewayGetsTheNextTryIfTheNearOneCallsTheBankDown`, `aReceiptThatOnlyADeadGatewayCouldTakeSaysSoAtEachTry` and `aRefusalThatAnotherGatewayHasYetToConfirmEndsATripAsNotSent`.
+
+**The second came back** when the log got its own link to the gateways. The link gave a row no pause after a try at a dead gateway, since another was up. That the others had refused it counted only in the try that they answered.
+So the backlog kept such rows in hand, and none of 20 wages was paid in 60 s. Now every try of such a row that gets no answer asks for 500 ms, which sends it back to the book, and the wages take 1 s.
+Not sending it to that gateway at all was rejected: a gateway whose `/health` is not 200 may still be the only one that can pay it. `GatewayLinkTest.aRowThatOnlyADeadGatewayCouldTakeIsPutOffAtEachTry` fails without the fix.

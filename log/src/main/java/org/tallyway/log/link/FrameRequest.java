@@ -197,7 +197,19 @@ final class FrameRequest implements FrameAnswer.Listener {
   private void fail(Part part, BitSet positions, Silence why, long pauseMillis) {
     if (!positions.isEmpty()) {
       close(part, positions);
+      putOff(part, positions, why, pauseMillis);
+    }
+  }
+
+  /** A row that no running gateway will take must not hold the place of one that could be paid. */
+  private void putOff(Part part, BitSet positions, Silence why, long pauseMillis) {
+    BitSet stranded = byBank.refusedByAllThatAreUp(part.first, positions);
+    positions.andNot(stranded);
+    if (!positions.isEmpty()) {
       part.listener.unanswered(positions, why, pauseMillis);
+    }
+    if (!stranded.isEmpty()) {
+      part.listener.unanswered(stranded, why, NO_GATEWAY_PAUSE_MILLIS);
     }
   }
 
@@ -304,22 +316,13 @@ final class FrameRequest implements FrameAnswer.Listener {
 
   /** Takes out of {@code positions} the rows that some gateway has yet to refuse. */
   private void leaveToOthers(Part part, BitSet positions) {
-    var now = new BitSet();
-    var later = new BitSet();
+    var left = new BitSet();
     for (int at = positions.nextSetBit(0); at >= 0; at = positions.nextSetBit(at + 1)) {
       var slot = new SlotId(part.first.lane(), part.first.slot() + at);
-      List<LinkedGateway> left = byBank.refused(slot, gateway, part.bankAt(at));
-      if (!left.isEmpty()) {
-        positions.clear(at);
-        (left.stream().anyMatch(LinkedGateway::isUp) ? now : later).set(at);
-      }
+      left.set(at, !byBank.refused(slot, gateway, part.bankAt(at)));
     }
-    if (!now.isEmpty()) {
-      part.listener.unanswered(now, Silence.NOT_SENT, 0);
-    }
-    if (!later.isEmpty()) {
-      part.listener.unanswered(later, Silence.NOT_SENT, NO_GATEWAY_PAUSE_MILLIS);
-    }
+    positions.andNot(left);
+    putOff(part, left, Silence.NOT_SENT, 0);
   }
 
   private void end(BitSet rows, BiConsumer<Part, BitSet> tell) {

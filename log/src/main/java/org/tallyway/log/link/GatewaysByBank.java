@@ -1,7 +1,5 @@
 package org.tallyway.log.link;
 
-import static java.util.function.Predicate.not;
-
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -248,20 +246,33 @@ final class GatewaysByBank {
     }
   }
 
-  /** Notes a {@code wrong_bank}, and gives the gateways that have yet to refuse the row. */
-  List<LinkedGateway> refused(SlotId slot, LinkedGateway gateway, BankRoom room) {
+  /** Notes a {@code wrong_bank}, and says whether every gateway has now refused the row. */
+  boolean refused(SlotId slot, LinkedGateway gateway, BankRoom room) {
     Set<LinkedGateway> refused = refusals.computeIfAbsent(slot, _ -> new HashSet<>());
     refused.add(gateway);
     room.unserved = true;
-    List<LinkedGateway> left = gateways.all().stream().filter(not(refused::contains)).toList();
-    if (left.isEmpty()) {
+    boolean byAll = refused.containsAll(gateways.all());
+    if (byAll) {
       // So it was about the payment.
       refusals.remove(slot);
       gateways.all().forEach(its -> roomAt(its, room.bank).unserved = false);
     } else if (refusals.size() > MOST_REFUSED_ROWS) {
       refusals.pollFirstEntry();
     }
-    return left;
+    return byAll;
+  }
+
+  /** Those of these rows that only a gateway which is down could still take. */
+  BitSet refusedByAllThatAreUp(SlotId first, BitSet positions) {
+    var found = new BitSet(0);
+    if (!refusals.isEmpty()) {
+      List<LinkedGateway> up = gateways.all().stream().filter(LinkedGateway::isUp).toList();
+      for (int at = positions.nextSetBit(0); at >= 0; at = positions.nextSetBit(at + 1)) {
+        Set<LinkedGateway> refused = refusals.get(new SlotId(first.lane(), first.slot() + at));
+        found.set(at, refused != null && refused.containsAll(up));
+      }
+    }
+    return found;
   }
 
   /** Has each of these rows go to another gateway next. */

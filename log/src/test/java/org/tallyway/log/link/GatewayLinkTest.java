@@ -100,6 +100,7 @@ class GatewayLinkTest {
     Function<String, Optional<PaymentReply>> refusal = _ -> Optional.empty();
     int room = 1000;
     boolean frozen;
+    boolean dead;
     boolean crowded;
     int requests;
     int rows;
@@ -146,6 +147,10 @@ class GatewayLinkTest {
     }
 
     void serve(Request request, Consumer<Response> parts, Consumer<HttpResult> done) {
+      if (dead) {
+        after(distance, () -> done.accept(new HttpResult.NotSent("connection refused")));
+        return;
+      }
       Loop.Timer timeout =
           loop.schedule(request.timeout(), () -> done.accept(new HttpResult.Unknown("too late")));
       Consumer<Response> end =
@@ -542,6 +547,32 @@ class GatewayLinkTest {
 
     assertThat(heard).containsExactly("f NOT_SENT {0} 0", "f NOT_SENT {0} 0", "f replied {0}");
     assertThat(rows()).containsExactly(1, 1, 1);
+  }
+
+  /** A pause of 0 would have the backlog keep such a row in hand, in the place of a wage. */
+  @Test
+  void aRowThatOnlyADeadGatewayCouldTakeIsPutOffAtEachTry() {
+    GatewayLink link = linkTo(3);
+    gateways.forEach(its -> its.refusal = _ -> Optional.of(WRONG_BANK));
+    gateways.getLast().dead = true;
+    Frame frame = frameOf(1);
+    for (int i = 0; i < 3; i++) {
+      send(link, "f", frame, Priority.BULK);
+      run(50);
+    }
+    heard.clear();
+
+    for (int i = 0; i < 2; i++) {
+      send(link, "f", frame, Priority.BULK);
+      run(500);
+    }
+    gateways.getLast().dead = false;
+    gateways.getLast().refusal = _ -> Optional.empty();
+    run(500);
+    send(link, "f", frame, Priority.BULK);
+    run(50);
+
+    assertThat(heard).containsExactly("f NOT_SENT {0} 500", "f NOT_SENT {0} 500", "f executed {0}");
   }
 
   @Test

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +21,9 @@ import org.tallyway.cli.shell.Network;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.BoardClient;
 import org.tallyway.e2e.formats.Frozen;
+import org.tallyway.log.windows.RebootProof;
 import org.tallyway.protocol.wire.Wire;
+import org.tallyway.replication.world.NoteFile;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.json.Json;
@@ -43,7 +46,8 @@ class FrozenDataTest {
   @ParameterizedTest
   @MethodSource("packs")
   void anOldClusterStartsWithNothingLostOrRepaired(Path pack) throws Exception {
-    try (var cluster = Cluster.thaw(pack)) {
+    try (var cluster = Cluster.thaw(pack);
+        var oldSystem = new Shell(Path.of("env"), cluster.file(""))) {
       for (String saved :
           List.of(
               "paid.receipts",
@@ -57,6 +61,11 @@ class FrozenDataTest {
       // person.
       for (LocalNode log : cluster.nodes(Role.LOG)) {
         cluster.setLimit(log, "payout_max_age_s", Integer.MAX_VALUE);
+      }
+      boolean hasMirror = Files.exists(cluster.file("imported.results"));
+      if (hasMirror) {
+        assertMachineIsOnRecord(cluster);
+        serveMirror(cluster, oldSystem);
       }
       cluster.run("up").expect(0);
       boolean hasStages = Files.exists(cluster.file("staged.results"));
@@ -108,6 +117,12 @@ class FrozenDataTest {
         assertEachStageCarriesOn(cluster);
         assertOpenComplaintIsClosed(cluster);
         assertOldIdsGetTheirMarks(cluster);
+      }
+      if (hasMirror) {
+        Shell.Running standby = cluster.begin("bond", "standby", "spare.json");
+        assertShadowRunCarriesOn(cluster);
+        assertStopsHoldUntilLifted(cluster);
+        assertSpareStandsUntilVoided(cluster, standby);
       }
       assertThat(Payroll.field(cluster.run("pay", "unpaid.receipts").expect(0), "status"))
           .containsOnly("executed");
@@ -220,6 +235,81 @@ class FrozenDataTest {
     assertThat(cluster.paidIds()).doesNotHaveDuplicates();
     assertThat(cluster.run("payout", "--id", "staged-unfetched-0", "--cancel").out())
         .contains("cancelled");
+  }
+
+  /** A replica takes a record that it cannot read for none, and so would not tell. */
+  private static void assertMachineIsOnRecord(Cluster cluster) {
+    Path record = cluster.node("log-0-0").files().root().resolve("data/log-0-0/tenure-held");
+    assertThat(NoteFile.read(record, RebootProof.Held::decode)).isPresent();
+  }
+
+  /** The old system has meanwhile paid the shadow payout. Its port is two above the bank's. */
+  private static void serveMirror(Cluster cluster, Shell env) throws IOException {
+    Files.writeString(
+        cluster.file("old.csv"),
+        "shadow-0,w-1,pay,100,EUR,mirror-old,FROZEN8,paid\n",
+        StandardOpenOption.APPEND);
+    Path token = cluster.node("gateway-0").files().root().resolve("keys/mirror.token");
+    var _ =
+        env.start(
+            List.of(
+                "MIRROR_TOKEN=" + Files.readString(token).strip(),
+                "python3",
+                Cluster.ROOT.resolve("examples/python/mirror.py").toString(),
+                "old.csv",
+                "" + (cluster.node("bank").node().url().getPort() + 2)));
+  }
+
+  private static void assertShadowRunCarriesOn(Cluster cluster) throws Exception {
+    assertThat(results(cluster, "imported.results"))
+        .extracting(frozen -> payout(cluster, frozen.text("id")).text("outcome"))
+        .containsExactly("paid", "rejected", "recorded");
+    awaitOutcome(cluster, "shadow-0", "paid");
+    Files.writeString(
+        cluster.file("live.csv"),
+        """
+        id,worker,kind,amount_minor,currency,bank,account,ref,replaces
+        old-paid,w-2,pay,1000,EUR,bank-3,FROZEN8,,
+        live-reissue,w-2,pay,2000,EUR,bank-3,FROZEN8,,old-rejected
+        live-held,w-2,pay,500,EUR,bank-3,FROZEN8,old-hold,
+        """);
+    assertThat(cluster.run("payout", "live.csv").expect(1).jsonLines())
+        .extracting(line -> line.text(line.has("reason") ? "reason" : "outcome"))
+        .containsExactly("id_conflict", "paid", "paid");
+    assertThat(cluster.paidIds())
+        .filteredOn(id -> id.matches("(old|shadow|live)-.*"))
+        .containsExactlyInAnyOrder("live-reissue", "live-held");
+    String link = Files.readAllLines(cluster.file("links.csv")).getLast().split("#")[1];
+    assertThat(cluster.run("statement", "--passbook", link).expect(0).out())
+        .contains("Total paid outside Tallyway, on the platform's word: pay 11.00 EUR.");
+  }
+
+  private static void assertStopsHoldUntilLifted(Cluster cluster) throws Exception {
+    assertThat(cluster.run("stop", "--list", "--json").expect(0).out())
+        .isEqualTo(Files.readString(cluster.file("stops.json")));
+    Files.write(
+        cluster.file("stopped.jsonl"),
+        List.of(
+            Payroll.decision("stopped-account", "pay", "FROZEN10"),
+            Payroll.decision("stopped-worker", "pay", "FROZEN9").replace("w-1", "w-stopped")));
+    assertThat(Payroll.field(cluster.run("payout", "stopped.jsonl").expect(1), "reason"))
+        .containsExactly("over_limit", "over_limit");
+    assertThat(payout(cluster, "stopped-0").text("reason")).isEqualTo("over_limit");
+
+    String stop = Json.parse(Files.readAllBytes(cluster.file("stop.json"))).text("id");
+    cluster.run("unstop", stop).expect(0);
+    cluster.run("payout", "--resume", "--id", "stopped-0", "--token-file=ann.token").expect(0);
+    awaitOutcome(cluster, "stopped-0", "paid");
+    assertThat(cluster.paidIds())
+        .filteredOn(id -> id.startsWith("stopped-"))
+        .containsExactly("stopped-0");
+  }
+
+  private static void assertSpareStandsUntilVoided(Cluster cluster, Shell.Running standby)
+      throws Exception {
+    assertThat(standby.process().isAlive()).as("the spare is held").isTrue();
+    cluster.run("bond", "post", "--amount", "1").expect(0);
+    assertThat(standby.await().expect(1).err()).contains("Standing by", "voided");
   }
 
   /** No guess leads from these capitals to the frozen staged-mixedCase-0. */

@@ -61,6 +61,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [dates-and-foundings](dates-and-foundings.md) | Each party checks a block's date and foundings against what it has heard itself. |
 | [upgrading-together](upgrading-together.md) | The log, the ledger and the gateways refuse older peers, and upgrade in one short pause. |
 | [upgrade-to-0.3.0](upgrade-to-0.3.0.md) | Deployments of all three earlier releases reach 0.3.0 by the changelog. Totals lack the decisions of 0.1.0. |
+| [upgrade-to-0.5.0](upgrade-to-0.5.0.md) | All five earlier releases reach 0.5.0 through 0.4.0, if the watches get there before the log. |
 | [cloned-lane](cloned-lane.md) | The board decides which of two copies of a lane may work. |
 | [id-index](id-index.md) | An id is looked up before its command is replicated, and not in the state machine. |
 | [adding-lanes](adding-lanes.md) | An old lane cedes ids first and is copied afterwards, measured against moving partitions and against a filter. |

@@ -114,7 +114,7 @@ def _lints() -> list[Job]:
             "rm -rf ./*/target/lint-all && . scripts/toolchain.sh"
             " && run_maven -T1C -Plint -Dlint.directory=lint-all -Dlint.stops=false test-compile 2>&1"
             r" | awk '!/\[INFO]/ {print} /\[WARNING].*\.java/ {bad = 1} END {exit bad}'",
-            CLUSTER,
+            ONE_THREAD,
         ),
         # Maven would skip the modules that depend on a badly formatted one, unless it may not fail.
         Job(

@@ -96,7 +96,8 @@ No test's limits, timing, workload or seed changed.
 | --- | --- |
 | One core for each class of the simulator, for four | Kept. Three classes took 138, 138 and 187 core seconds, for 264, 336 and 260. |
 | Small jobs overtake a cluster that waits for room | Kept. It saves 25 s when the recorded times are replayed, and was not timed in a real run. |
-| The optimising compiler for `lint.java` | 739 processor seconds, where the quick one needs at most 736. |
+| The optimising compiler for `lint.java` | 739 processor seconds. The quick one took 333, in a run that could reuse some classes. |
+| Two cores for `lint.java`, for four | Kept. That run used 1.4 of its four. |
 | Later compiling, less inlining, or no huge pages in nodes | A start took 76, 75 and 84 processor seconds, against 69 and 76. |
 | One core for a module's tests | Not tried. Some wait for real threads, and it could save 40 s at most. |
 

@@ -161,6 +161,17 @@ final class AdminOrders {
   }
 
   private void commit(List<Command> entry, Consumer<Boolean> applied) {
+    guard.whenMayWrite(
+        may -> {
+          if (may) {
+            propose(entry, applied);
+          } else {
+            applied.accept(false);
+          }
+        });
+  }
+
+  private void propose(List<Command> entry, Consumer<Boolean> applied) {
     var _ =
         replica
             .submit(Command.join(entry))

@@ -9,6 +9,9 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.control.Freeze;
+import org.tallyway.ledgerapi.Freezes;
+import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.ledgerapi.ShardState;
 import org.tallyway.spend.Presentation;
 import org.tallyway.spend.SlotState;
@@ -84,6 +87,26 @@ class BoardMarkTest extends WitnessedShard {
     pause();
     assertThat(claim(1).orElseThrow()).isInstanceOf(SlotState.Held.class);
     assertThat(claim(2)).isEqualTo(GRANTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void offersOfFreezesDoNotCarryAnOldCopyPastItsMarks(boolean areNews) {
+    MemoryGroup old = group.copy(outside);
+    assertThat(claim(1)).isEqualTo(GRANTED);
+    pause();
+    down.addAll(MemoryBoard.NAMES);
+    down.addAll(pinned);
+    start(old);
+    for (int i = 0; i < 20; i++) {
+      Freezes offered =
+          areNews ? Freezes.of(new Freeze("f" + i, "bank-1", "why", "ann", 1, 0)) : Freezes.NONE;
+      gateway.freezes(0, new ShardFreezes.Offer(offered, ShardFreezes.Lack.NONE, ""), _ -> {});
+      clock.runFor(Duration.ofMillis(500));
+    }
+
+    down.clear();
+    assertRolledBack();
   }
 
   @Test

@@ -28,7 +28,7 @@ where the system cannot know, it refuses, waits or lists the case for a person. 
 | What a bank means | [A payer's block](bugs/one-lift-rejects-a-short-backlog.md), [a return after an undo](bugs/second-return-after-an-undo.md) | [An unclear word makes nothing final](what-a-bank-means.md). |
 | An entry lost for good | [The entry before it](bugs/sound-entry-behind-a-lost-one.md), [a second stretch](bugs/shown-leaves-cost-a-bond-each.md), [its neighbours' counts](bugs/shifted-watch-lends-false-links.md) and [proofs](bugs/lost-hash-strands-its-list.md), [its relatives](bugs/lost-entry-silences-its-family.md) | [A loss is written off once](writing-off-an-entry.md). |
 
-Four more were ended later: [a first seal that restates many paid gaps](an-excluded-window-costs-its-bond.md), [a hold that is paid to another account](what-a-statement-says-is-held.md), [marks on a slow board](notes-beside-the-blocks.md) and [many gateways at Stripe](lending-stripes-places.md).
+Five more were ended later: [repeats with a `ref` that jammed](bugs/repeats-with-a-ref-jam.md), [a first seal that restates many paid gaps](an-excluded-window-costs-its-bond.md), [a hold that is paid to another account](what-a-statement-says-is-held.md), [marks on a slow board](notes-beside-the-blocks.md) and [many gateways at Stripe](lending-stripes-places.md).
 
 These remain.
 
@@ -37,7 +37,7 @@ These remain.
 | [Three neighbours' counts, lost before a write-off](writing-off-an-entry.md) | Open. It stops a lane. |
 | [Long stalls after a fault](where-the-time-goes.md) | An open delay |
 | [Many stop orders at once refuse every named token](bugs/many-stop-orders-refuse-every-token.md) | An open delay. The plan `treasury` showed it. |
-| [Repeats with a `ref` that jam on starved cores](bugs/repeats-with-a-ref-jam.md) | An open delay, with no test |
+| [A bank's rate while an eighth gateway is added](lending-a-banks-rate.md#checked-independently) | An open delay |
 | [A paid gap that a watch which was long down cannot concede](an-excluded-window-costs-its-bond.md) | An open delay |
 | [A restart on a starved machine misses a seal](bugs/busy-restart-misses-a-seal.md) | A [limit](../docs/limits.md) |
 | [A withheld ordinal that is reused in a bond's first window](bugs/reuse-of-a-withheld-ordinal.md) | A limit |

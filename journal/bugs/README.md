@@ -472,7 +472,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [repeated-blocks-reject-wages](repeated-blocks-reject-wages.md) | A third block of the payer rejected ten wages, and a second one did if few waited |
 | [repeated-funds-report-pauses-bank](repeated-funds-report-pauses-bank.md) | An old refusal for funds paused the bank again |
 | [repeated-resume-hides-a-refund](repeated-resume-hides-a-refund.md) | A repeated resume ended a listing that nobody had seen |
-| [repeats-with-a-ref-jam](repeats-with-a-ref-jam.md) | Open: repeats of payouts with a `ref` kept one another at `unknown` for minutes |
+| [repeats-with-a-ref-jam](repeats-with-a-ref-jam.md) | Repeats of payouts with a `ref` kept one another at `unknown` for minutes |
 | [replace-interrupted](replace-interrupted.md) | An interrupted `up --replace` could not be finished |
 | [replaced-replicas-answer-from-the-past](replaced-replicas-answer-from-the-past.md) | Replaced replicas answered from the past while the board was down |
 | [replayed-bar-is-forgotten](replayed-bar-is-forgotten.md) | A replica that replayed its log could give a barred id a slot |

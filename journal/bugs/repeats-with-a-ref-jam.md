@@ -1,6 +1,6 @@
 # Repeats with a `ref` jam, and keep themselves jammed
 
-**Open.** The cause comes from one record and from reading. Nothing was run again, and neither the fix nor its tests are built.
+**Fixed.** The same record hid two more loops, in the feed and in the index. In all three, work that came too late was thrown away and asked for again.
 
 **Found by** [the promise check](../promise-check.md): plan `office`, seed 71006, at 3a1f863a, with the whole cluster on four cores.
 
@@ -29,7 +29,7 @@ The last log node that was restarted served again at 10:37:16. The office sends 
 
 So the answers were late. But a caller that has heard `paid` can hear `unknown` afterwards, and must not take that for news.
 
-## The loop, by reading
+## The loop, as it was
 
 1. `RefCheck.judge` looks up the payout and what it names, at their leaders, and waits 1 s. A repeat takes the same way as a new payout.
 2. When that time ends, `RefLookUp.within` answers as if no lane had spoken. The question stays in the leader's queue.
@@ -48,9 +48,7 @@ So the answers were late. But a caller that has heard `paid` can hear `unknown` 
 
 `Leaders.BUSY_LEADER_WAIT` states the rule that this breaks: a busy leader whose answers are no longer awaited never catches up. The door's two timers were meant for a silent lane, and take a busy one for silent.
 
-**What is not known.** The record has no queue lengths and no profile, so `log-read` is the likeliest full queue, and no more. Cancellations share it.
-The feed and the index read on `log-query`, which no check of a `ref` uses, so **their stall is not explained**. They share the cores, two loops and the store's barrier with the checks, but plain repeats pass most of those too.
-It may be a second loop: a reader that is behind asks for a full page, gives up, and leaves that page to be made for nobody. The first page that came had 9,677 events and took about 2 s, 20 s after the repeats had stopped.
+The record has no queue lengths and no profile. In a later run the cores were simply full: a leader's `log-forward` had 6% of one, and each reader 2%. So no single queue is to blame.
 
 ## How old it is
 
@@ -60,15 +58,14 @@ It may be a second loop: a reader that is behind asks for a full page, gives up,
 | a1b5bc69 | It adds the second try and the answer `unknown`, so that [no payout is acknowledged without its place](../turns-of-early-payouts.md). That closes the loop. Its tests have a silent lane, and no busy one. |
 | 3afe7658 | It has the loop. `RefCheck`, `RefDoor`, `LinkedRows`, `BoundedReads` and the packages `refs` and `query` are the same as in 3a1f863a. |
 
-## The fix, as designed
+## The fix
 
-**First, let a repeat's own lane end it.** In `RefCheck.logAndReserve`, a row that `Step.LOG` found logged already goes to `Step.PAY` before `reserveLogged`. That reads only the book and the ledger, on `log-repeat` for a cash-out, and leaves a row with a `ref` to the backlog.
-If the outcome passes `Verdicts.hasGoneOut`, that is the answer, and the row reserves nothing. The rule is today's, and only its source changes, so no payout is acknowledged that may lack its place. Any other row goes on as now.
-This would have let 832 of the 1,032 callers go, each at its first repeat after its payout had ended. It costs an unsent repeat one more read of the book.
+**Callers wait before their time begins to run.** A check keeps its room in `CheckRoom` until its last question has ended. One that takes over 1 s and ends in `awaiting_ref` halves the room, down to 8 rows.
+One that takes less adds its own rows, and any other a sixteenth of them. The room starts at its old size, so it holds nobody back until a check has failed. A cash-out that has waited 3 s for room hears `overloaded`.
+Cash-outs have a room for each pair of lanes, so a silent lane fills no room of the others.
 
-**Second, count the work until it ends.** The first part does nothing for payouts that stay unsent, such as a batch that awaits approval. So `RefDoor` takes a check's room back only when its last question has ended, and its room for cash-outs shrinks to what a leader answers well within 1 s.
-The others then wait before their timers start, or hear `overloaded`, and each check that starts can finish. `reserveLogged` starts no further step once its time is over, since `LateTurns` or the next repeat does that work.
-The size of the room must be measured. A silent lane would fill it, so it should be counted by lane.
+**A repeat's own lane can end it.** If a repeat may lack its place, `RefCheck` first looks up its own id alone. A payout that has ended needs no place, and gets its outcome though the lane of its `ref` is silent.
+Any other goes on as before, so none is acknowledged without its place.
 
 | Option | Why not |
 | --- | --- |
@@ -76,14 +73,35 @@ The size of the room must be measured. A silent lane would fill it, so it should
 | Acknowledge when the time ends, as 0.4.0 did | A later rival can then take the part of an acknowledged payout. |
 | Remember who has a place | A new leader has forgotten it, just when all repeat. |
 | Tell callers to pause longer | Engines that follow today's manual would still jam. |
+| A small fixed room, as first designed | It would cap a log whose lanes are far apart, with no jam in sight. |
+| Learn a repeat's outcome by `Step.PAY`, as first designed | That hands an unsent row to the backlog, which could then reserve for a list's rows out of their order. |
+| Stop `reserveLogged` when its time ends, as first designed | A caller that does not repeat gets its place from those steps. They are counted instead. |
 
-## The tests, as designed
+`RefCrowdTest` gives a leader's reads 5 ms each, and has 1,000 callers repeat a release. Before the fix **none** was acknowledged in twice the time of their work. Now all are within three times, each with its part, and a cancellation passes meanwhile.
+The two parts were not timed apart.
 
-Both use `RefRig`, on simulated time, with `Priority.INSTANT`. Both should fail today, which has not been seen.
+## The feed
 
-1. **A repeat of an ended payout needs no look-up.** Pay a wage and its claw-back. At the leader, set `readersBusy` and pause `queries`, as `RepeatsInFlightTest` does. Repeat the claw-back, and expect `paid`. Do the same for a recorded one and a cancelled one.
-   Today each should get `unknown` after 5 s. A follower that is unsent and has no place must still get `unknown`, which `TurnsTest` guards.
-2. **A crowd drains.** Give the rig's readers a fixed price of 5 ms a task, which is new. Log 200 holds in a batch that is not approved, and let 1,000 callers each send one release of 20 in it, and repeat after 250 ms until it is acknowledged.
-   Count the readers' tasks that the same 1,000 need when sent one after another. Expect every caller to be acknowledged within three times that work's time, and a cancellation in the middle to be answered. This one needs the second part.
+A reader that fell behind asked for a full page, gave up after 3 s, and had it made anew. `SlowPages` now keeps a page that took over half a second for 10 s, and gives it to the same question.
+In `FeedPagesTest`, such a reader got no event before, and gets all now. The index's pages are not kept, since it asks another replica each time.
 
-Then run `office` with seed 71006 again, unchanged, and see whether the feed and the index still stall.
+## The index
+
+**An empty index began with some sixty questions in a row**, to find its lane's newest decision, and began again if one of them took over 2 s. Here it was empty after a mere kill too, since it had saved nothing yet.
+`FirstPlace` now asks once if the lane's first decision is young enough to keep. A longer search goes on from where it failed. Both cases of `FirstPlaceTest` failed before.
+
+**A wrong guess came first:** that its pages were too slow for the 2 s to which each success set the wait back. That can happen, so `PageTimeout` now keeps the wait long while pages are slow, but it did not end this stall.
+The cause was hidden, because searches queued for the index's threads until the log gave up on them, and said that the index did not answer. A search that has queued for 1 s is now told at once why the index is behind. Only the runs below show that.
+
+## The same plan again
+
+Each run is `office` with seed 71006 at 200 a second, on four cores of a busy machine.
+
+| Build | Violations | Most `awaiting_ref` in half a minute | The index |
+| --- | --- | --- | --- |
+| 3a1f863a | 1,335 | 5,908 | not ready in 120 s |
+| With the room and the feed's pages | 1 | 220 | not ready in 120 s |
+| And `PageTimeout` | 1 | 152 | not ready in 120 s |
+| And `FirstPlace` | THIRD |
+
+The cores are still too few for this load. While they are full, calls with a `ref` take 2 to 4 s, and many hear `overloaded`.

@@ -46,7 +46,11 @@ final class HttpLanes {
   private final class Source implements LaneSource {
     private final int lane;
     private final AtomicInteger turn = new AtomicInteger();
-    private final PageTimeout timeout = new PageTimeout();
+
+    /** Apart, since a short answer between two pages says nothing of how long those take. */
+    private final PageTimeout forPages = new PageTimeout();
+
+    private final PageTimeout forOthers = new PageTimeout();
     private long leftLeaderNanos = System.nanoTime() - STAY_WITH_LEADER_NANOS;
     private long trustNanos = System.nanoTime() - TRUST_AGE_NANOS;
 
@@ -67,14 +71,14 @@ final class HttpLanes {
               .with("slot", from.slot())
               .with("events", from.events())
               .with("advance", advance ? 1 : 0);
-      LanePage page = get(query, LanePage::decode);
+      LanePage page = get(query, forPages, LanePage::decode);
       long now = System.nanoTime();
       // Log nodes follow the board's amendments, which add lanes and replace replicas.
       if (lane == 0 && (page.lanes() > trust.lanes() || now - trustNanos >= TRUST_AGE_NANOS)) {
         Trust newer =
             JsonFiles.parse(
                 "the log's trust file",
-                get(new Query(LanePage.TRUST_PATH)),
+                get(new Query(LanePage.TRUST_PATH), forOthers),
                 Trust.class,
                 "Run one release on the log and its index.");
         trust = newer.lanes() >= trust.lanes() ? newer : trust;
@@ -91,19 +95,20 @@ final class HttpLanes {
     public List<LoggedDecision> decisions(long slot) {
       return get(
           new Query(LanePage.DECISIONS_PATH).with("lane", lane).with("slot", slot),
+          forOthers,
           in -> in.list(in.remaining(), LoggedDecision::decode));
     }
 
-    private <T> T get(Query query, Function<Decoder, T> read) {
+    private <T> T get(Query query, PageTimeout timeout, Function<Decoder, T> read) {
       try {
-        return Decoder.parse(get(query), read);
+        return Decoder.parse(get(query, timeout), read);
       } catch (InvalidException garbled) {
         throw Problem.unavailable(
             "Its answer cannot be read. Run one release on the log and its index.");
       }
     }
 
-    private byte[] get(Query query) {
+    private byte[] get(Query query, PageTimeout timeout) {
       List<Node> replicas = trust.group(Role.LOG, lane);
       if (replicas.isEmpty()) {
         throw Problem.unavailable("Its nodes are not known yet.");

@@ -4,6 +4,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 
 | Entry | What went wrong |
 | --- | --- |
+| [a-crowd-of-stops](a-crowd-of-stops.md) | Many stops at once locked every named caller out |
 | [a-payouts-age-was-wrong](a-payouts-age-was-wrong.md) | Overdue payouts were sent, and new ones were stopped as too old |
 | [a-replica-is-ready-without-its-objects](a-replica-is-ready-without-its-objects.md) | A new replica passed for a whole copy before it had the old history |
 | [abandoned-streams-block-a-loop](abandoned-streams-block-a-loop.md) | Hanging up on 18,000 HTTP/2 streams blocked a loop for 13 s |

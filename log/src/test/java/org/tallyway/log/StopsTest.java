@@ -3,8 +3,11 @@ package org.tallyway.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -334,6 +337,33 @@ class StopsTest {
     rig.node(3).leaveLaneWithoutLeader();
 
     assertThat(call("POST", Stop.PATH, OPERATOR, THIEF).status()).isEqualTo(503);
+  }
+
+  @Test
+  void aCrowdOfOrdersSharesTheExchangesOfSettings() {
+    long lone = messagesToStop("lone", 1);
+
+    long crowd = messagesToStop("crowd", 200);
+
+    assertThat(standing()).hasSize(201);
+    assertThat(crowd / 200).as("messages for each order").isLessThan(lone / 3);
+  }
+
+  /** Less those that the nodes send when idle for as long. */
+  private long messagesToStop(String name, int workers) {
+    var messages = new AtomicLong();
+    rig.run(3);
+    rig.network.setReachable((_, _) -> messages.incrementAndGet() > 0);
+    var answers = new ArrayList<CompletableFuture<Response>>();
+    for (int i = 0; i < workers; i++) {
+      String order = "{'worker': '%s-%d', 'reason': 'stolen'}".formatted(name, i);
+      answers.add(http.begin(rig.node(1), "POST", Stop.PATH, OPERATOR, order));
+    }
+    rig.run(1);
+    long busy = messages.getAndSet(0);
+    assertThat(answers).allMatch(answer -> answer.isDone() && answer.join().status() == 200);
+    rig.run(1);
+    return busy - messages.get();
   }
 
   private void withOneLane() {

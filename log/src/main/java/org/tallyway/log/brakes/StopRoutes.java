@@ -32,11 +32,27 @@ import org.tallyway.runtime.store.Act;
 import org.tallyway.runtime.store.Settings;
 
 /** Stops one worker or account, lists the stops, and lifts one. Any log node may do each. */
-public record StopRoutes(Lane lane, SettingsExchange settings, Batches batches, Acts acts) {
+public final class StopRoutes {
   /** Nodes compare all settings several times a second. */
   static final int MOST_STANDING = 2000;
 
   private static final int ID_DIGITS = 16;
+
+  /** Reading decrypts every stop, so the orders that find the same settings share it. */
+  private record Reading(Settings settings, Stops stops) {}
+
+  private final Lane lane;
+  private final SettingsExchange settings;
+  private final Batches batches;
+  private final Acts acts;
+  private volatile Optional<Reading> lastReading = Optional.empty();
+
+  public StopRoutes(Lane lane, SettingsExchange settings, Batches batches, Acts acts) {
+    this.lane = lane;
+    this.settings = settings;
+    this.batches = batches;
+    this.acts = acts;
+  }
 
   public void addTo(Routes routes) {
     routes.post(Stop.PATH, Access.FREEZE, this::order);
@@ -179,14 +195,22 @@ public record StopRoutes(Lane lane, SettingsExchange settings, Batches batches, 
   }
 
   private CompletableFuture<Stops> current() {
-    return settings
-        .current()
-        .thenApply(
-            known ->
-                lane.machine()
-                    .map(machine -> new Stops(known, machine.store().amountKeys()))
-                    .filter(Stops::isWhole)
-                    .orElseThrow(StopRoutes::keyMissing));
+    return settings.current().thenApply(this::stopsIn);
+  }
+
+  private Stops stopsIn(Settings known) {
+    Reading reading =
+        lastReading.filter(last -> last.settings().equals(known)).orElseGet(() -> read(known));
+    lastReading = Optional.of(reading);
+    return reading.stops();
+  }
+
+  private Reading read(Settings known) {
+    return lane.machine()
+        .map(machine -> new Stops(known, machine.store().amountKeys()))
+        .filter(Stops::isWhole)
+        .map(stops -> new Reading(known, stops))
+        .orElseThrow(StopRoutes::keyMissing);
   }
 
   private static Problem keyMissing() {

@@ -70,6 +70,9 @@ public final class SettingsExchange {
   private final Genesis genesis;
   private final InstantSource clock;
   private final Map<String, RpcPeer> peers = new HashMap<>();
+  private final SharedRounds refreshes;
+  private final SharedRounds commits;
+  private final SharedRounds refreshesOfAll;
 
   /** Only what some lane has committed. */
   private volatile Settings known = Settings.NONE;
@@ -93,6 +96,9 @@ public final class SettingsExchange {
     genesis = parts.payouts().operator().genesis();
     clock = parts.payouts().rules().clock();
     confirmedAt = loop.nanoTime() - LEASE.toNanos();
+    refreshes = new SharedRounds(loop, _ -> askEachLane());
+    commits = new SharedRounds(loop, this::offerToEachLane);
+    refreshesOfAll = new SharedRounds(loop, _ -> refreshAllNodes());
     leaders.serve(OFFER, this::consider);
     rpc.serve(
         REFRESH,
@@ -176,22 +182,24 @@ public final class SettingsExchange {
 
   /** True once {@link #known} has every change that had succeeded before this call. */
   public CompletableFuture<Boolean> refresh() {
+    return refreshes.next(Settings.NONE);
+  }
+
+  private CompletableFuture<Boolean> askEachLane() {
     var current = new CompletableFuture<Boolean>();
-    loop.execute(
-        () -> {
-          int lanes = lanes();
-          Runnable ended = Countdown.of(lanes, () -> current.complete(false));
-          for (int each = 0; each < lanes; each++) {
-            offer(each, Settings.NONE)
-                .thenAccept(
-                    confirmed -> {
-                      if (confirmed) {
-                        current.complete(true);
-                      }
-                      ended.run();
-                    });
-          }
-        });
+    int lanes = lanes();
+    Runnable ended = Countdown.of(lanes, () -> current.complete(false));
+    for (int each = 0; each < lanes; each++) {
+      var _ =
+          offer(each, Settings.NONE)
+              .thenAccept(
+                  confirmed -> {
+                    if (confirmed) {
+                      current.complete(true);
+                    }
+                    ended.run();
+                  });
+    }
     return current;
   }
 
@@ -202,7 +210,8 @@ public final class SettingsExchange {
             all ->
                 whenLasting()
                     .thenCombine(
-                        all ? refreshAllNodes() : completedFuture(false), Boolean::logicalAnd));
+                        all ? refreshesOfAll.next(Settings.NONE) : completedFuture(false),
+                        Boolean::logicalAnd));
   }
 
   /** True once every lane has the news, and no restore could lose it unnoticed. */
@@ -217,10 +226,15 @@ public final class SettingsExchange {
 
   /** True once every lane has the news. */
   CompletableFuture<Boolean> commit(Settings news) {
+    return commits.next(news);
+  }
+
+  private CompletableFuture<Boolean> offerToEachLane(Settings news) {
     int lanes = lanes();
     return Controls.all(IntStream.range(0, lanes).mapToObj(each -> offer(each, news)))
         .thenComposeAsync(
-            taken -> lanes() > lanes ? commit(news) : completedFuture(!taken.contains(false)),
+            taken ->
+                lanes() > lanes ? offerToEachLane(news) : completedFuture(!taken.contains(false)),
             loop);
   }
 
@@ -289,29 +303,26 @@ public final class SettingsExchange {
   /** A node that does not answer may only be cut off, and has then lost its lease by the end. */
   private CompletableFuture<Boolean> refreshAllNodes() {
     var done = new CompletableFuture<Boolean>();
-    loop.execute(
-        () -> {
-          List<String> nodes =
-              IntStream.range(0, lanes())
-                  .boxed()
-                  .flatMap(each -> nodesOfLane.apply(each).stream())
-                  .toList();
-          Runnable answered = Countdown.of(nodes.size(), () -> done.complete(true));
-          loop.schedule(LEASE, () -> done.complete(true));
-          for (String node : nodes) {
-            peers
-                .computeIfAbsent(node, _ -> rpc.connect(node, loop))
-                .call(
-                    REFRESH,
-                    NOTHING,
-                    LEASE,
-                    result -> {
-                      if (result instanceof RpcResult.Reply) {
-                        answered.run();
-                      }
-                    });
-          }
-        });
+    List<String> nodes =
+        IntStream.range(0, lanes())
+            .boxed()
+            .flatMap(each -> nodesOfLane.apply(each).stream())
+            .toList();
+    Runnable answered = Countdown.of(nodes.size(), () -> done.complete(true));
+    loop.schedule(LEASE, () -> done.complete(true));
+    for (String node : nodes) {
+      peers
+          .computeIfAbsent(node, _ -> rpc.connect(node, loop))
+          .call(
+              REFRESH,
+              NOTHING,
+              LEASE,
+              result -> {
+                if (result instanceof RpcResult.Reply) {
+                  answered.run();
+                }
+              });
+    }
     return done;
   }
 

@@ -1,0 +1,18 @@
+# A crowd of stops locked every named caller out
+
+**Found by** [the promise check](../promise-check.md), plan `treasury`, seed 94011, and then with no fault at all. While 250 callers ordered stops at once on four cores, nine payouts in ten under a named token got 503 for 50 s.
+Only 15 orders were confirmed, and 561 more stops stood, since each repeat of an `unknown` is a new stop. Nothing was lost or wrong.
+
+**Cause.** Every exchange between log nodes carries all the settings, and each stop is a setting. An order made four rounds of its own, the last with an offer from every node to every lane, and decrypted every stop that stood.
+So the work grew with orders times stops. It ran on the loop that also renews the node's lease of 1.8 s, and a node without that lease takes no named token.
+
+**Fix.** All who ask while a round is under way share the next (`SharedRounds`), so each is still confirmed by a round that began after its order. A round that waits for a silent lane holds the next back for 300 ms at most.
+This serves tokens, freezes and limits too. Orders that find the same settings share one reading of the stops.
+
+| Option | Verdict |
+| --- | --- |
+| A door that refuses the crowd | At about 15 stops a second, its queue would outlast the callers' patience. Not built. |
+| Send a digest in place of all settings | It changes what nodes say to each other, and still makes a round for each order. Not built. |
+| **Share the rounds** | Chosen. |
+
+**Test.** `StopsTest.aCrowdOfOrdersSharesTheExchangesOfSettings` counts messages between six nodes: 76 for a lone order, and 17 for each of 200, where it was 64. `SharedRoundsTest` has the order of rounds.

@@ -279,7 +279,7 @@ class FrozenDataTest {
     assertThat(cluster.paidIds())
         .filteredOn(id -> id.matches("(old|shadow|live)-.*"))
         .containsExactlyInAnyOrder("live-reissue", "live-held");
-    String link = Files.readAllLines(cluster.file("links.csv")).getLast().split("#")[1];
+    String link = Files.readAllLines(cluster.file("links.csv")).getLast().split("#", 2)[1];
     assertThat(cluster.run("statement", "--passbook", link).expect(0).out())
         .contains("Total paid outside Tallyway, on the platform's word: pay 11.00 EUR.");
   }

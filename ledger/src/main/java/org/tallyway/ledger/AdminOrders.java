@@ -9,8 +9,6 @@ import org.tallyway.client.control.AuditPage;
 import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.ledgerapi.LedgerActs;
 import org.tallyway.ledgerapi.ShardFreezes;
-import org.tallyway.replication.Outcome;
-import org.tallyway.replication.Replica;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.store.Act;
@@ -27,16 +25,13 @@ final class AdminOrders {
 
   private final int shard;
   private final Loop loop;
-  private final Replica<?> replica;
   private final RollbackGuard guard;
   private final BooleanSupplier leads;
   private boolean resuming;
 
-  AdminOrders(
-      int shard, Loop loop, Replica<?> replica, RollbackGuard guard, BooleanSupplier leads) {
+  AdminOrders(int shard, Loop loop, RollbackGuard guard, BooleanSupplier leads) {
     this.shard = shard;
     this.loop = loop;
-    this.replica = replica;
     this.guard = guard;
     this.leads = leads;
   }
@@ -161,23 +156,6 @@ final class AdminOrders {
   }
 
   private void commit(List<Command> entry, Consumer<Boolean> applied) {
-    guard.whenMayWrite(
-        may -> {
-          if (may) {
-            propose(entry, applied);
-          } else {
-            applied.accept(false);
-          }
-        });
-  }
-
-  private void propose(List<Command> entry, Consumer<Boolean> applied) {
-    var _ =
-        replica
-            .submit(Command.join(entry))
-            .thenAcceptAsync(
-                outcome ->
-                    applied.accept(outcome instanceof Outcome.Applied && leads.getAsBoolean()),
-                loop);
+    guard.write(entry, done -> loop.execute(() -> applied.accept(done && leads.getAsBoolean())));
   }
 }

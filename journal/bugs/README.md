@@ -346,6 +346,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [no-refill-after-a-lost-entry](no-refill-after-a-lost-entry.md) | After one entry was lost for good, no later one was refilled from a watch |
 | [node-takes-files-that-retire-it](node-takes-files-that-retire-it.md) | A running node took up files that retired its own certificate, and the bond was lost |
 | [node-takes-wrong-tls-key](node-takes-wrong-tls-key.md) | A replica took up a damaged TLS key, or another node's |
+| [offers-of-freezes-hid-a-rollback](offers-of-freezes-hid-a-rollback.md) | Offers of freezes carried an old copy of a shard past its marks |
 | [old-advice-was-called-a-repeat](old-advice-was-called-a-repeat.md) | An advice that 0.3.0 had read was called a repeat of its own booking |
 | [old-claw-back-is-never-listed](old-claw-back-is-never-listed.md) | A claw-back whose payment came back under 0.2.x was never listed |
 | [old-decision-not-cancelled-by-id](old-decision-not-cancelled-by-id.md) | A decision that 0.1.0 logged could not be cancelled by its id |

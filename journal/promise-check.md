@@ -845,3 +845,78 @@ The kills were timed by that count, so it is likely but not shown that results w
 
 The script itself printed a failure, since it expected the reason `not_found` of those 404s, and a look-up says `no_such_id`. Its saved record was read again, and the run was not repeated.
 It is not in the repository, so no plan yet sends an address or a descriptor.
+
+## With stops, a mirror and a bank that takes files
+
+### What is promised, and which plan judges it
+
+The numbers are those of the list of promises that was drawn from the manual at e795ae19. The changelog of 0.5.0 gives those that have none. A plan judges a promise's main clause, and seldom its times or exit codes.
+
+| Promises | Judged by |
+| --- | --- |
+| The brief's five: windows, seals, demands, at most once, the board's roots (B1 to B7; D1, D2, D5, D19, D21 to D23, D26, D27, D29, D30) | every plan, with three gateways; two receipts for a slot in `slashes` |
+| Payouts, look-ups, the feed, returns, statements, privacy (D33, D37, D38, D40, D41, D44, D46, D114, D215) | every plan |
+| Lost, old and damaged disks; restarts (D34, D35, D86 to D89, D91, D192) | `mix`, `restarts`, `old-ledgers`, `foundings`, `members`, `slow-disks` |
+| Releases, claw-backs and reissues (D160, D162, D164, D165) | `rivals`, `office`, `treasury` |
+| Limits and batches (D148, D151, D152, D154) | `brakes` |
+| Freezes (D144 to D146) | `freezes`, `ageless`; for files, `treasury` |
+| Callers, the feed of acts, search, totals and export (D155, D157, D159, D167 to D170) | `office` |
+| Banks that are slow, limited or keyed (D31, D32, D59, D60, D71, D72, D127) | `payday`, `doubts`, `slow-banks`, `keyed-banks`, `mixed-banks` |
+| Stops; a mirror; files and reports (D66, D67, D177) | **no plan until `treasury`** |
+| Upgrade, growth, keys and stores (D98, D100, D103 to D106, D199, D200) | `upgrade`, `growth`, `rotations`, `cold-history` |
+
+No plan judges the rest. These are the parts of it that a fault could break:
+
+- the brief's scale (B10): 300 gateways, 200,000 demands and a billion leaves;
+- six of the eight offences, withdrawals, write-offs and the spare bond order;
+- a whole group's restore from a backup, with `doubts resume`;
+- an undone return, and the rivals that are then taken out of a file;
+- `fetch --send`, a plain outbox, a restored directory of files, and funding codes in a report;
+- `owed`, `holds`, `reconcile`, `import`, `differences`, webhooks, and links for workers;
+- the sliding of the hourly limit, and a stop's expiry;
+- the command line's tables, the Java client and the worker's page.
+
+### The plan `treasury`
+
+`office` has a bank that carries only payments, but by HTTP. It has no stop, mirror or file. `treasury` adds two banks by amendment, which the ordinary load leaves alone, since that expects a payment to end within seconds.
+It fetches files by the HTTP route, and not by `fetch --send`, so that every request is on the tape. `test_treasury.py` fails each of its checks with a doctored record, but for the list of things that a run must have seen.
+
+### Runs
+
+Each ran once, without `--timed` and with `-XX:TieredStopAtLevel=1`, on four cores of a busy machine. From 94002 on, one plan's start overlapped the last one's collection. **They say nothing of speed.**
+
+| Plan | Seed | Rate | Commit | Result |
+| --- | --- | --- | --- | --- |
+| `mix` | 94001 | 300 | 300dca3b | passed, with 41,678 decisions |
+| `treasury:log+kill:gateway,kill:log-leader+pause:gateway` | 94010 | 100 | 300dca3b | **failed** through the new driver. See below. |
+| `treasury` | 94011 | 100 | 300dca3b | **failed** through the product: [a jam of stop orders](bugs/many-stop-orders-refuse-every-token.md) |
+| `restarts` | 94002 | 300 | 36409a21 | passed, with 50,335 |
+| `payday` | 94003 | 300 | 36409a21 | passed, with 47,140 |
+| `treasury:log+kill-thrice:gateway,kill:log-leader+kill:ledger-leader,kill:gateway-all+pause:ledger-leader` | 94012 | 100 | 36409a21 | passed, with 51 files, 139 stopped wages and 215 mirrored decisions. No doubt was ruled on. |
+| `office` | 94007 | 200 | 36409a21 | **failed** twice, while the machine's disk stalled. The jam of repeats did not show. |
+| `brakes` | 94004 | 200 | 36409a21 | **failed** in its first step, in the same stall |
+| `brakes:log+freeze:bank+kill:log-leader,freeze:bank+kill:ledger-leader+pause:gateway,kill:log-all` | 94008 | 150 | 36409a21 | passed, with 11,279 |
+| `rivals`, on one shard | 94005 | 100 | 36409a21 | passed, with 10,152 |
+
+**94010** was the new driver's first run. Its bank sent money back 0.5 to 2 s after settling it, so a gateway could read both reports at once. Eight such payments stayed in doubt and were listed for a person,
+as the manual says of reports that disagree. The bank now sends back only what reads `paid`. The driver also asked for doubts by a parameter that does not exist, and left a `pay` that awaited a person uncancelled.
+The run's one freeze had no fetch wholly inside it, so the judge rightly said that this was not tested.
+
+**94011** had 1,046 violations. The engine's token was refused from the last fault until the engine gave up.
+
+| Violations | Traced to |
+| --- | --- |
+| 476 payouts that the engine never saw end, 123 of which had no final event | The jam. Of the 123, 83 were listed for a person, 39 were in batches that the engine could not approve, and one lay at the bank's side unfetched after the transport had ended. |
+| 342 wages unpaid | The jam, but for 47 that the next row explains |
+| 105 transfers in files that were nobody's | The judge. It knew references only from the engine's answers, which never came. It now takes them from the feed too, and the same record then has no such violation. |
+
+Nothing in it was paid twice, left under a stop or a freeze, or given a false outcome. The plan's load is as it was, and that seed has not been run again.
+
+**The disk's stall** lasted from about 13:12 to 13:14:45, under other work. The kernel's pressure on I/O read 96%, and leaders in both the log and the ledger handed over for writes that did not finish. Neither plan was run again.
+
+- **94007** had ended its load. Two of its four final lists got no answer in 60 s each. Every other check passed, among them all eight promises of the back office.
+- **94004** gave up when a killed log node took over 120 s to be ready. That node opened its state a second after the stall, and 7 s after the clients had stopped. Most of its 654 violations are work that they left unfinished.
+  Seven payouts that were never answered were paid as they were sent, which the judge reports as another's slot and as not logged. Four cancellations and two returns had no final answer, and one demand was still queued.
+  Nothing was paid twice, and nobody was slashed.
+
+No run had the later fix of the index's wait (873e96f6), nor any change after it. `freezes`, `old-ledgers` and the other plans were not run.

@@ -889,7 +889,7 @@ Each ran once, without `--timed` and with `-XX:TieredStopAtLevel=1`, on four cor
 | --- | --- | --- | --- | --- |
 | `mix` | 94001 | 300 | 300dca3b | passed, with 41,678 decisions |
 | `treasury:log+kill:gateway,kill:log-leader+pause:gateway` | 94010 | 100 | 300dca3b | **failed** through the new driver. See below. |
-| `treasury` | 94011 | 100 | 300dca3b | **failed** through the product: [a jam of stop orders](bugs/many-stop-orders-refuse-every-token.md) |
+| `treasury` | 94011 | 100 | 300dca3b | **failed** through the product: [a jam of stop orders](bugs/a-crowd-of-stops.md) |
 | `restarts` | 94002 | 300 | 36409a21 | passed, with 50,335 |
 | `payday` | 94003 | 300 | 36409a21 | passed, with 47,140 |
 | `treasury:log+kill-thrice:gateway,kill:log-leader+kill:ledger-leader,kill:gateway-all+pause:ledger-leader` | 94012 | 100 | 36409a21 | passed, with 51 files, 139 stopped wages and 215 mirrored decisions. No doubt was ruled on. |

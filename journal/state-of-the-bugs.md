@@ -36,7 +36,6 @@ These remain.
 | --- | --- |
 | [Three neighbours' counts, lost before a write-off](writing-off-an-entry.md) | Open. It stops a lane. |
 | [Long stalls after a fault](where-the-time-goes.md) | An open delay |
-| [Many stop orders at once refuse every named token](bugs/many-stop-orders-refuse-every-token.md) | An open delay. The plan `treasury` showed it. |
 | [A bank's rate while an eighth gateway is added](lending-a-banks-rate.md#checked-independently) | An open delay |
 | [A paid gap that a watch which was long down cannot concede](an-excluded-window-costs-its-bond.md) | An open delay |
 | [A restart on a starved machine misses a seal](bugs/busy-restart-misses-a-seal.md) | A [limit](../docs/limits.md) |

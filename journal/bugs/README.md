@@ -323,7 +323,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [manual-contradicts-itself](manual-contradicts-itself.md) | The manual contradicted itself in nine places |
 | [many-freezes-keep-the-lane-from-sealing](many-freezes-keep-the-lane-from-sealing.md) | Many freezes kept the lane from sealing |
 | [many-gateways-bury-the-ledger](many-gateways-bury-the-ledger.md) | Hundreds of gateways buried the ledger |
-| [many-stop-orders-refuse-every-token](many-stop-orders-refuse-every-token.md) | Open: hundreds of stop orders at once made every named token get 503 |
 | [marked-debit-taken-for-funding](marked-debit-taken-for-funding.md) | A row that was marked as a debit was taken for funding |
 | [memory-snapshot-goes-unnoticed](memory-snapshot-goes-unnoticed.md) | A node that was resumed from a snapshot of its memory went on as if nothing had happened |
 | [mended-replica-garbles-its-mirror](mended-replica-garbles-its-mirror.md) | A mended log replica never proved a new window again |

@@ -1,7 +1,11 @@
 # A crowd of stops locked every named caller out
 
-**Found by** [the promise check](../promise-check.md), plan `treasury`, seed 94011, and then with no fault at all. While 250 callers ordered stops at once on four cores, nine payouts in ten under a named token got 503 for 50 s.
-Only 15 orders were confirmed, and 561 more stops stood, since each repeat of an `unknown` is a new stop. Nothing was lost or wrong.
+**Found by** [the promise check](../promise-check.md), plan `treasury`, seed 94011, and then with no fault at all. A cluster of two lanes on four cores took 10 payouts a second under a named token, while callers ordered stops. Each repeat of an `unknown` is a new stop. Nothing was lost or wrong.
+
+| Callers | Stops before, and after | Orders answered 200 | Payouts |
+| --- | --- | --- | --- |
+| 50, for 68 s | 0, 999 | 999 | all executed |
+| 250, for 50 s | 999, 1,560 | 15 | 44 of 480 executed. All were again once the orders had ended. |
 
 **Cause.** Every exchange between log nodes carries all the settings, and each stop is a setting. An order made four rounds of its own, the last with an offer from every node to every lane, and decrypted every stop that stood.
 So the work grew with orders times stops. It ran on the loop that also renews the node's lease of 1.8 s, and a node without that lease takes no named token.

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.store.Settings;
 
@@ -22,7 +21,8 @@ final class SharedRounds {
   private final Function<Settings, CompletableFuture<Boolean>> round;
   private List<CompletableFuture<Boolean>> waiting = new ArrayList<>();
   private Settings news = Settings.NONE;
-  private @Nullable CompletableFuture<Boolean> underWay;
+  private long rounds;
+  private boolean underWay;
 
   /**
    * @param round is begun on the loop, with the news of all who share it, and never fails
@@ -45,28 +45,29 @@ final class SharedRounds {
   }
 
   private void beginIfFree() {
-    if (underWay != null || waiting.isEmpty()) {
+    if (underWay || waiting.isEmpty()) {
       return;
     }
     List<CompletableFuture<Boolean>> sharing = waiting;
     waiting = new ArrayList<>();
     CompletableFuture<Boolean> begun = round.apply(news);
     news = Settings.NONE;
-    underWay = begun;
-    Loop.Timer patience = loop.schedule(PATIENCE, () -> stopWaitingFor(begun));
+    underWay = true;
+    long number = ++rounds;
+    Loop.Timer patience = loop.schedule(PATIENCE, () -> stopWaitingFor(number));
     var _ =
         begun.thenAcceptAsync(
             result -> {
               patience.cancel();
               sharing.forEach(each -> each.complete(result));
-              stopWaitingFor(begun);
+              stopWaitingFor(number);
             },
             loop);
   }
 
-  private void stopWaitingFor(CompletableFuture<Boolean> begun) {
-    if (begun.equals(underWay)) {
-      underWay = null;
+  private void stopWaitingFor(long number) {
+    if (number == rounds) {
+      underWay = false;
       beginIfFree();
     }
   }

@@ -107,6 +107,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [statement-profiles](statement-profiles.md) | A table is read by a profile that a person confirmed, and guesses only propose it. |
 | [statement-memory](statement-memory.md) | Each bank's statements are remembered, so a payment is awaited before it is missing. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What ending the known losses cost, and which regression scripts its rules outdated. |
+| [shared-cases](shared-cases.md) | Which regression scripts were run against the rebuilt payment path, and the verdict on each that failed. |
 | [callers](callers.md) | Tokens that every lane merges, a lease from any leader, and a feed of orders. |
 | [stops](stops.md) | The leader marks a stopped worker's rows as over every limit, and the machine turns back rows that a newer stop has overtaken. |
 | [limits-and-batches](limits-and-batches.md) | A lane clears each decision against its share of the limits, and a batch is closed, compared and approved. |

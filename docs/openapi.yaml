@@ -910,7 +910,7 @@ paths:
       operationId: postPaymentsFollow
       tags: [gateway]
       summary: The outcomes of payments in flight, after asking the banks about those whose gateway is lost
-      description: The log makes this call by itself, for repeated cash-outs and lasting doubts. `at_bank` then means that a gateway or the bank is at work on it. A slot that a rollback has barred is then listed in `/v1/doubts`.
+      description: The log makes this call by itself, for repeated cash-outs and lasting doubts. `at_bank` then means that a gateway or the bank is at work on it. A slot that was blocked after a rollback is then listed in `/v1/doubts`.
       security: [gateway: []]
       requestBody:
         required: true
@@ -1664,7 +1664,7 @@ paths:
     post:
       operationId: postShardResume
       tags: [ledger]
-      summary: Go on after a rollback, barring what may be forgotten
+      summary: Go on after a rollback, blocking the slots that may be forgotten
       description: >-
         Only the leader acts, and only if the shard is not serving or `even_if_serving` is true. Give each lane's
         `reserved_windows` from a status read after `GET /v1/shard` gave `still_since`. Until it does, the order only stops
@@ -2868,7 +2868,7 @@ components:
         state: {enum: [serving, waiting, rolled_back]}
         still_since: {type: string, description: "An opaque value, given once the shard may be resumed: its mark on the board has stood still for 16 s, so no other copy of it is paying."}
         may_lack_freezes: {type: boolean, description: "A rollback may have lost a freeze, so it grants nothing until a person has checked."}
-        may_lack_cancellations: {type: boolean, description: "The last rollback may have lost a cancellation, so a ruling of `not_executed` cancels any slot that it barred."}
+        may_lack_cancellations: {type: boolean, description: "The last rollback may have lost a cancellation, so a ruling of `not_executed` cancels any slot that was blocked after it."}
     RecoverRequest:
       type: object
       additionalProperties: false

@@ -103,9 +103,10 @@ Each run is `office` with seed 71006 at 200 a second, on four cores of a busy ma
 | With the room and the feed's pages | 1 | 220 | not ready in 120 s |
 | And `PageTimeout` | 1 | 152 | not ready in 120 s |
 | And `FirstPlace` | 1 | 430 | ready in 23 s at its first start, which had taken 72 and 84; not ready in 120 s after its kill |
+| And a wait of the pages' own | not judged | | ready after both kills, in a step of 72 s |
 
-In the last, the shared disk stalled for nearly two minutes just before that kill. Its repeats drained all the same.
+In the run with `FirstPlace`, the shared disk stalled for nearly two minutes just before that kill. Its repeats drained all the same.
 It showed one more fault, by reading: an empty index asks its one short question before each try at its first page, and that answer kept the wait for the page from growing. Pages now have a wait of their own, which no test guards.
-**No run of this plan has passed on four cores yet**, and none of these reached its last step.
+**No run of this plan has passed on four cores yet**. Only the last reached its last step, and it was stopped there for lack of time.
 
 The cores are still too few for this load. While they are full, calls with a `ref` take 2 to 4 s, and many hear `overloaded`.

@@ -254,3 +254,57 @@ The stalls come from the generators, but the recorder's work may have added to t
 7. After a cut site, the far gateways' machines were full. How much of that stall is left when a machine has 33 gateways and not 50?
 8. Is G1 quicker than ZGC through a power cut, and what does it cost in the calm?
 9. Does a smaller log keep every promise when its disks really lose their unsynced writes?
+
+### Method
+
+The build was 300dca3b, on 41 machines with 282 cores. Each watch was two processes of 6 cores, one for each lane, and nine machines of 8 cores held the gateways.
+The log had a billion decisions and 200 million accounts: 13.6 GB on a replica and 10.6 on a watch's process. The machine that made it held the 29 GB in memory and swap, and took 18 minutes. No node ran there.
+The second and fourth runs went on with the log of the run before, and the third began on a new copy. The third is shorter than the plan's 1,200 s, since a test store's disk holds about 40 million payouts.
+
+### Results
+
+| | First | G1 on the log | The long day | No file, no fault | Floor |
+| --- | --- | --- | --- | --- | --- |
+| Seconds; demands | 240; 40,000 | 240; 40,000 | 700; 200,000 | 90; 15,000 | |
+| Cash-outs ended: half; 90%; the last, s | 122; 217; 240.7 | 123; 217; 241.3 | 351; 631; 700.5 | 45; 81; 90.3 | 0.1 after the last |
+| The file's rows a second | 31,000 | 21,800 | 27,900 | | 35,000 |
+| Added wait outside faults: typical; slowest 1%, ms | 232; 800 | 288; 1,472 | 256; 1,280 | 176; 672 | 93 |
+| The longest, s | 2.0 | 3.5 | 3.7 | 2.5 | |
+| Frozen leader, s | 2.3 | 3.8 | 2.5 | | 0.4 |
+| Cut site, s | 5.6 | 8.4 | 10.6 | | 0.7 |
+| Power cut, s | 11.6 | 15.3 | 16.4 | | 2.5, and 1 to 2 down |
+| Replicas ready after it: half; the last, s | 5.5; 9.4 | 6.4; 27 | 7.2; 43, and one after 200 | | |
+| Cores withheld from a log machine in the calm, at most | 0.8 | 2.6 | 1.9 | 2.2 | |
+
+No run paid twice, left anything unfinished or lost the bond. Nothing collapsed.
+
+These are cores in the first run, before its first fault.
+
+| Machine | Of | Computing | Kernel | Withheld | Idle | Mbit/s sent | It waited for |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Lane 0's leader | 8 | 3.5 | 2.1 | 0.3 | 1.8 | 501 | grants |
+| A far follower | 8 | 1.0 to 1.7 | 0.7 to 1.1 | 0.2 to 0.5 | 4.7 to 6.1 | 13 to 219 | the leader |
+| The ledger's leader | 6 | 1.0 | 1.0 | 0.1 | 3.8 | 322 | its loop was 0.58 busy, and a commit took 42 ms |
+| 33 near gateways | 8 | 1.9 to 2.6 | 1.2 to 1.4 | 0.8 to 2.7 | 1.9 to 3.1 | 62 to 106 | banks |
+| A watch's process | 6 | 0.9 to 1.2 | 0.5 to 0.8 | 0.1 to 1.3 | 3.0 to 4.4 | 80 to 136 | seals |
+
+### The answers
+
+6. **Two lanes carry the cash-outs at full size.** The file gets its 35,000 between faults, and does not make up what a fault costs it. The size of the log made no difference that shows beside the hosts' noise.
+7. With 33 gateways to a machine, the far ones were not full. New cash-outs then waited over 2.6 s for only 1 to 3 s after the cut, where they had waited 4 to 6 s for 8 s. The build changed too.
+8. G1 shows no gain. Its run was worse in every figure, but on a noisier host, so a loss is not shown either. The log keeps ZGC.
+9. Yes. With seed 94501, each of three machines lost its unsynced writes in turn, and then all of them twice. The check passed, with 930,304 decisions. The longest wait was 36 s: 6.5 down, about 13 until the three groups served, and then a cold backlog.
+
+### Each miss against its floor
+
+| Miss | Its seconds |
+| --- | --- |
+| Frozen leader, 2.3 to 2.5 against 0.4 | A successor leads within the second, and new cash-outs wait 1.0 to 1.4 s. The worst were under way, and are repeated behind the rest. |
+| Cut site, 5.6 to 10.6 against 0.7 | All three groups have leaders after 0.5 s. For 4 s the banks then get a third of the rate, while successors and far gateways compile. The worst were at their banks through a lost gateway, and some had fallen due 5 s before the cut. **Why those take so long was not traced.** The turns of [overdue claims](dealing-out-doubts.md), of up to 10 s, are the first suspect. |
+| Power cut, 11.6 against 2.5 | 1 to 2 s down; 2 to 3 until the ports are open; 3 to open the state, elect and replay; and 4 until a cold leader, with its 8 cores full, pays as quickly as cash-outs come. The backlog then takes 13 s more to drain, but grows no older. |
+| The same, 16.4 | A second more to a leader, and the ledger led from a far site, since the hosts of both near replicas withheld a third of their time. After 30 s the lane's leader, slowed by a cold disk, handed over twice. |
+| The calm's p99, 800 to 1,280 ms against 93 | It is 672 without the file, so the file does not double it. The typical wait is 176, as each of three rounds waits behind the one under way. The tail was not traced, and these hosts cannot settle it. |
+
+**One fault was found.** That leader gave the lead to a replica that was still applying its log, which passed it on at once. A leader now chooses only among those that serve. `PlacementTest` forces the case; it was not timed on machines.
+
+No change of coordination is in sight that would bring the power cut under 5 s. Java's start and its compilers take about 9 of its seconds, and [profiles in the class cache](a-start-side-by-side.md#javas-settings) did not shorten them.

@@ -43,3 +43,8 @@ An earlier run, less warm and on a busier machine, paid 5,900, only 2,200 of the
 Without `--shed`, a flood measures only the generator's backlog: a tenth or less was in time.
 
 **Cost.** After a stall, the oldest requests wait longest. When disks turn very slow, the limit first falls, and in the model takes up to half a minute to recover from a path of 3 s.
+
+## A call with no time left
+
+`PushBackTest` failed once in CI: of a flood of 3,000, only 1,772 were known to be unsent. The calls that had been sent timed out first, which opened the window, and those behind them then left with milliseconds to live.
+So an overloaded server got more work, and their senders could no longer be sure that nothing had happened. A call that was pushed back for nine tenths of its time now ends unsent. A new case forces that order, and the old one is unchanged.

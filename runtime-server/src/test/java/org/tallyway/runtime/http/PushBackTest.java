@@ -66,6 +66,16 @@ class PushBackTest {
   }
 
   @Test
+  void aCallThatWasHeldBackUntilItsTimeIsNearlyOverStaysUnsent() {
+    flood(http2, 400, Duration.ofMillis(6000));
+    List<CompletableFuture<HttpResult>> behind = flood(http2, 50, Duration.ofMillis(6100));
+
+    assertThat(behind)
+        .extracting(CompletableFuture::join)
+        .allMatch(result -> result instanceof HttpResult.NotSent unsent && unsent.wasPushedBack());
+  }
+
+  @Test
   void aFloodLeavesInOrderAndItsSenderHearsWhenNoneOfItWaits() throws InterruptedException {
     Request old = post(1024, LONG).withHeader(Request.PRIORITY_HEADER, "instant");
     IntStream.range(0, FLOOD).forEach(_ -> http2.send(old, _ -> {}));

@@ -70,6 +70,16 @@ final class Call extends Timeouts.Entry {
     pushedBack = serverPushesBack;
   }
 
+  /**
+   * Ends it unsent if it was pushed back for nine tenths of its time. Sent now, it would only load
+   * the server, and leave its sender unsure of the outcome.
+   */
+  void endIfTooLateToSend() {
+    if (ageNanos() > request.timeout().toNanos() / 10 * 9 && pushedBack.getAsBoolean()) {
+      fail(HttpResult.NotSent.PUSHED_BACK);
+    }
+  }
+
   long ageNanos() {
     return loop.nanoTime() - madeAt;
   }

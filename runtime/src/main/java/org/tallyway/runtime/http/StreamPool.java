@@ -142,7 +142,11 @@ final class StreamPool implements Pool {
         lackedWindow = usable.stream().anyMatch(StreamConnection::lacksWindow);
         return;
       }
-      best.send(waiting.remove());
+      Call next = waiting.remove();
+      next.endIfTooLateToSend();
+      if (!next.isFinished()) {
+        best.send(next);
+      }
     }
     tellIfCleared();
   }

@@ -247,7 +247,7 @@ public final class Placement {
                     : isBetter(survey, best, now, elapsed));
   }
 
-  /** The best of these to lead next, if any has been measured and is fit. */
+  /** The best of these to lead next, if any has been measured, is fit and serves. */
   public Optional<String> best(List<String> successors) {
     return best(survey(), successors);
   }
@@ -257,7 +257,7 @@ public final class Placement {
         Comparator.comparingLong(
             voter -> callers.distanceTo(voter, survey) + survey.usualCommit(voter));
     return successors.stream()
-        .filter(voter -> isFit(survey, voter))
+        .filter(voter -> isFit(survey, voter) && survey.of(voter).serving())
         .min(comparing(survey::isShunned).thenComparing(byWait));
   }
 
@@ -278,7 +278,7 @@ public final class Placement {
         best(
                 survey,
                 successors.stream()
-                    .filter(v -> isFit(survey, v) && survey.of(v).serving())
+                    .filter(v -> isFit(survey, v))
                     .filter(
                         v ->
                             reviewsOfLongReplay >= REVIEWS_OF_LONG_REPLAY

@@ -305,6 +305,24 @@ class PlacementTest {
     rig.assertAllHoldEverything();
   }
 
+  @Test
+  void aSlowLeaderPassesOverAReplicaThatIsStillApplyingItsLog() {
+    var sites = new ThreeSites(4).settledIn(0);
+    String slow = sites.leader();
+    String neighbour = slow.equals("n0") ? "n1" : "n0";
+    sites.rig.kill(neighbour);
+    sites.run(1);
+    Life behind = sites.rig.start(neighbour);
+    behind.whenOpened = tape -> tape.reads = _ -> new CompletableFuture<>();
+    sites.run(2);
+
+    sites.run(4, () -> Slowness.DISK.afflict(sites, slow));
+
+    assertThat(behind.replica.serving()).isFalse();
+    assertThat(behind.metric("elections_won_total")).isZero();
+    assertThat(sites.leader()).isNotEqualTo(slow);
+  }
+
   /** One command's read after another's, each of 10 ms. */
   private static LongFunction<CompletableFuture<?>> slowReads(Life life) {
     Map<Long, CompletableFuture<Void>> reads = new HashMap<>();

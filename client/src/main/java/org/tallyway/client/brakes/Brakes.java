@@ -14,7 +14,7 @@ import org.tallyway.runtime.json.JsonValue;
 
 /**
  * Sets the log's limits, and approves or cancels its batches, trying each node in turn. Calls
- * block, and are safe to repeat. Each throws a {@link Problem} if a node refuses it, or the last
+ * block, and are safe to repeat. Each throws a {@code Problem} if a node refuses it, or the last
  * one's if none can answer.
  */
 public final class Brakes {

@@ -21,7 +21,7 @@ import org.tallyway.runtime.json.JsonValue;
 
 /**
  * Tokens, freezes, stops and the audit feed, through any log node. Calls block, so make them on no
- * loop. Each throws a {@link Problem} if it is refused. If that has the reason {@link #UNKNOWN},
+ * loop. Each throws a {@code Problem} if it is refused. If that has the reason {@link #UNKNOWN},
  * the order may have reached a part of the deployment, and then spreads by itself.
  */
 public final class LogControls {

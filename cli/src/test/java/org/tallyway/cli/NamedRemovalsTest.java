@@ -42,6 +42,7 @@ class NamedRemovalsTest {
   private volatile Limits limits = Limits.NONE;
   private final List<Payout> waiting = new CopyOnWriteArrayList<>();
   private final List<String> resumed = new CopyOnWriteArrayList<>();
+  private final List<String> reasons = new CopyOnWriteArrayList<>();
   private volatile List<String> stores = List.of("https://one.example/log");
 
   @BeforeEach
@@ -105,6 +106,15 @@ class NamedRemovalsTest {
     list("late", "ANNA1", 100, 13, WaitReason.OVER_LIMIT);
     assertThat(order(0, chosen + confirmation)).contains("\"resumed\":1");
     assertThat(resumed).containsExactly("wage-1 at 11");
+  }
+
+  @Test
+  void overridingALimitGivesTheLogItsReason() {
+    list("bonus", "ANNA1", 90_000, 10, WaitReason.OVER_LIMIT);
+
+    order(0, RESUME + " --reason FIN-2041" + confirmationIn(order(1, RESUME)));
+
+    assertThat(reasons).containsExactly("FIN-2041");
   }
 
   @Test
@@ -189,6 +199,9 @@ class NamedRemovalsTest {
           out -> new PayoutPage(List.copyOf(waiting), Optional.empty()).writeFields(out, 0);
       case "/v1/payouts/resume" -> {
         JsonValue order = body.orElseThrow();
+        if (order.has("reason")) {
+          reasons.add(order.text("reason"));
+        }
         List<String> ids = order.list("ids", JsonValue::text);
         for (String id : ids) {
           boolean dated = order.has(PayoutQueries.SEEN) && order.get(PayoutQueries.SEEN).has(id);

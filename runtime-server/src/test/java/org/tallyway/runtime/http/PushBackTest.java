@@ -67,7 +67,8 @@ class PushBackTest {
 
   @Test
   void aCallThatWasHeldBackUntilItsTimeIsNearlyOverStaysUnsent() {
-    flood(http2, 400, Duration.ofMillis(6000));
+    Request large = post(16 << 10, Duration.ofMillis(6000));
+    IntStream.range(0, 100).forEach(_ -> http2.send(large, _ -> {}));
     List<CompletableFuture<HttpResult>> behind = flood(http2, 50, Duration.ofMillis(6100));
 
     assertThat(behind)

@@ -67,9 +67,9 @@ class PushBackTest {
 
   @Test
   void aCallThatWasHeldBackUntilItsTimeIsNearlyOverStaysUnsent() {
-    Request large = post(16 << 10, Duration.ofMillis(6000));
+    Request large = post(16 << 10, Duration.ofMillis(6130));
     IntStream.range(0, 100).forEach(_ -> http2.send(large, _ -> {}));
-    List<CompletableFuture<HttpResult>> behind = flood(http2, 50, Duration.ofMillis(6100));
+    List<CompletableFuture<HttpResult>> behind = flood(http2, 50, Duration.ofMillis(6230));
 
     assertThat(behind)
         .extracting(CompletableFuture::join)

@@ -55,3 +55,5 @@ Its waits matter more than its processor. A claim took 121 ms there, of which 48
 
 A dozing gateway pays nothing on a status from before a suspension, if the board answers. Freezes are the ledger's, and its sweeps do not doze.
 But with a watch that takes 0.4 s, it paid a second after a fork that a gateway awake would have heard of (`DozeTest`). So it now pays nothing until each watch has answered or its call has failed. That delays a dozing gateway's first payment while a watch hangs, but the gateways that a lane keeps warm do not doze.
+
+A second check found that this held only between calls. A gateway that woke while its own periodic call to a slow watch was out did not wait for it, and paid 6 s after a fork. It now waits for that call too.

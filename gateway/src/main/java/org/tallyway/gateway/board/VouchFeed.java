@@ -59,7 +59,7 @@ public final class VouchFeed implements AutoCloseable {
     dozes = idle;
   }
 
-  /** Ends such a pause, and completes once each watch that had one has answered. On the loop. */
+  /** Ends such a pause, and completes once each call to a watch has ended. On the loop. */
   CompletableFuture<Void> wake() {
     return CompletableFuture.allOf(
         followers.stream().map(Follower::wake).toArray(CompletableFuture<?>[]::new));
@@ -125,12 +125,11 @@ public final class VouchFeed implements AutoCloseable {
     }
 
     CompletableFuture<?> wake() {
-      if (doze == null) {
-        return CompletableFuture.completedFuture(null);
+      if (doze != null) {
+        doze.cancel();
+        doze = null;
+        poll();
       }
-      doze.cancel();
-      doze = null;
-      poll();
       return asked.exceptionally(_ -> List.of());
     }
 

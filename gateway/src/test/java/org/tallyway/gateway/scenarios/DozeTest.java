@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.protocol.board.Standing;
 import org.tallyway.protocol.decision.Kind;
 
@@ -50,6 +52,20 @@ class DozeTest {
     side.runFor(SPELL);
     side.stage.forked = true;
     side.runFor(Duration.ofSeconds(1));
+
+    assertThat(side.pay(0, receipt)).isEqualTo("retry stale_status");
+    assertThat(side.executed()).isEmpty();
+  }
+
+  /** A dozing gateway asks this watch for 2 s in every 10, so one of these meets a call. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 4, 6, 8})
+  void norWhileItsSlowWatchHasYetToAnswerACallFromTheDoze(int seconds) {
+    var receipt = side.issue(Kind.PAY, "bank-0");
+    side.stage.watchDelay = Duration.ofSeconds(2);
+    side.runFor(SPELL.plusSeconds(seconds));
+    side.stage.forked = true;
+    side.runFor(Duration.ofSeconds(6));
 
     assertThat(side.pay(0, receipt)).isEqualTo("retry stale_status");
     assertThat(side.executed()).isEmpty();

@@ -301,7 +301,7 @@ Three counterparts in `GatewayLinkTest` were weaker than the client's tests that
 These are as strict: `BacklogTest`, `PlainPathTest`, `EndingOnceTest`, `CatchingUpTest`, `TurnsTest`, `RecordsTest`, `MarkBlocksTest`, `BoardMarkTest`, the tests of frames, and the replacements of the marked tests of paid gaps and of a moved hold.
 `DirectedCheatsTest.aFreeMissOnTheStandingBond…` replaces a script that `bond post`'s wait outdated.
 
-These were matched only by name, or by nobody else: `AdmissionTest` for `IntakeTest`, `RouteQueueTest` for parts of `LeavingTest`, `PlainPathTest` for `CopiesTest`, `StripePlacesTest`, and `AnswersAndEventsTest`'s claw-back.
+These were matched only by name, or by nobody else: `RouteQueueTest` for parts of `LeavingTest`, `StripePlacesTest`, and `AnswersAndEventsTest`'s claw-back.
 
 `RulingsTest` needed an event that only half of its seeds reached. It now presents every forgotten payment again until the person rules, with the same seeds and assertions. Seeds 1 to 16 all reach it.
 Its test of an unheard cancellation needed one to be drawn at the right time. Its engine now cancels every receipt, under two more seeds.
@@ -352,3 +352,38 @@ Some went with their rule, since peers from before 0.4.0 are now refused: `Older
 
 It failed at random with "There are too many fields", before any assertion: `bench`'s report has a field for each length of wait, and `Json` refuses over 128. That field is documented in 0.4.0, so it stays.
 The test still requires `wrong` and `unfinished` to be present and 0. Its load, faults and limits are the same. See [quick-ci](quick-ci.md#three-failures-on-a-host-half-as-fast).
+
+## The tests that changed from 300dca3b
+
+A model that had written none of the changes read each removed line. No assertion, limit, load or seed is looser.
+
+| Test | Verdict |
+| --- | --- |
+| `AbsentReplicaTest`'s parser | As strict. A missing field, or any value but 0, fails. |
+| `AbsentReplicaTest` and `GrowthTest` on eight cores | **Kinder, though their code is the same.** Both had failed on four. The first missed a seal there, which the manual lists as a limit of starved machines. The second's failure was never reproduced. |
+| `scale proofs`, for `ScaleTest` | Rightly different. It now obeys `retry`, verifies every proof as before, and counts the repeats in the request's time. |
+| `FrozenDataTest`, `BorrowedRateTest`, `GatewayLinkTest`, `RigNode` and the promise check | They only gain cases. The rigs' new delays are off unless a test asks. |
+| CI's test of patient jobs | It went with that kind of job. |
+
+### Four deleted classes, case by case
+
+| Deleted | Now | Verdict |
+| --- | --- | --- |
+| `BulkAllowanceTest` | `FileRoomTest` | All three cases have their numbers. |
+| `IntakeTest` | `AdmissionTest` | All four are as tight, around today's limits. A far quorum gives 4,600 to 4,900 rows for 2,200 to 2,500, since a row now stays for three round trips. Cash-outs may wait at the door, so it takes 50,000 and not 30,000 to have 10,000 refused. |
+| `CopiesTest` | `PlainPathTest`, `OpenPayoutsTest` and `IssuingTest` | **It was looser.** Its stand-in keeps paid slots in a set, which would hide a copy that was presented again. It now counts two presentations, and a copy's result must equal the first's. |
+| `KeptSpellingsTest` | `RespeltIdsTest` | **Three checks were lost,** and are back: worker `007` as `7`, a second look-up that finds the same, and that an old id's twin is not barred. `cafè-7` and `möller-8` no longer pass as new ids, which is [intended](irregular-ids-leave-marks.md). |
+
+No check that was put back found a bug.
+
+### Fixes that were read
+
+| Fix | Verdict |
+| --- | --- |
+| A follower relays a pressing seal at once (cc786d67) | Sound. It still needs a second replica's seal, and to have seen its lane at work. |
+| A resumption restarts the enquiries (e3a8c790) | Sound. It changes only memory, so old commands replay alike. |
+| A waking gateway hears each watch (5ae06a89) | [It missed one case](idle-gateways.md#checked-independently), now fixed. |
+| The gate before a leader's era | [It missed one case](bugs/offers-of-freezes-hid-a-rollback.md#checked-independently), now fixed. |
+| `SharedRounds` | Sound. Every round begins after those who share it have asked, and none holds the next back for over 300 ms. |
+| The room for checks of a `ref`, kept pages and the index's first place | No wrong answer was found. Only a payout that has ended skips its place. A stale answer makes the index keep more. |
+| Rows that only a dead gateway could take | Sound. Only the pause changed, and an unknown fate stays unknown. |

@@ -96,7 +96,9 @@ class PlainPathTest {
     rig.run(1.5);
 
     assertThat(rig.gateway.paidSlots).hasSize(2);
+    assertThat(rig.gateway.presented).isEqualTo(2);
     assertThat(results).hasSize(4).filteredOn(PlainPathTest::isExecuted).hasSize(3);
+    assertThat(results.stream().filter(PlainPathTest::isExecuted).distinct()).hasSize(2);
     assertThat(results)
         .anyMatch(
             result ->

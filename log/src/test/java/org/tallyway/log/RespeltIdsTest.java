@@ -49,6 +49,14 @@ class RespeltIdsTest {
     assertThat(respelt(List.of("PO_1NV0FGQ9RKHG-40"), "w")).isEmpty();
   }
 
+  @Test
+  void itIsFoundUnderAWorkersNumberThatHasLostItsZeros() {
+    assertThat(rig.decide(decision("po_1Nv0FGq9RKhg", "007", "A1"))).isInstanceOf(Issued.class);
+
+    assertThat(respelt(List.of("PO_1NV0FGQ9RKHG"), "7")).hasSize(1);
+    assertThat(respelt(List.of("PO_1NV0FGQ9RKHG"), "8")).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "Wage-Jan-18,Łukasz,WAGE-JAN-18,?ukasz",
@@ -71,7 +79,9 @@ class RespeltIdsTest {
   void marksBarNoDecision() {
     log(List.of("payRun-7"));
 
-    assertThat(respelt(List.of("PayRun-7", "payRun–7"), "w")).hasSize(2);
+    for (int run = 0; run < 2; run++) {
+      assertThat(respelt(List.of("PayRun-7", "payRun–7"), "w")).hasSize(2);
+    }
     log(List.of("payrun-7", "PayRun-7"));
     assertThat(respelt(List.of("payrun-7", "PayRun-7", "payRun-7"), "w")).isEmpty();
     rig.assertSealsMatchReceipts();
@@ -293,6 +303,7 @@ class RespeltIdsTest {
     var nowhere = Optional.of(new Spelling.Payee("no-such-bank", "A1"));
     assertThat(ask(capitals(RANDOM).stream().map(id -> new Spelling(id, "w", nowhere)).toList()))
         .isEqualTo(Respelt.NONE);
+    assertThat(rig.decide(Rig.decision(capitals(RANDOM).getFirst()))).isInstanceOf(Issued.class);
   }
 
   @Test

@@ -387,3 +387,5 @@ No check that was put back found a bug.
 | `SharedRounds` | Sound. Every round begins after those who share it have asked, and none holds the next back for over 300 ms. |
 | The room for checks of a `ref`, kept pages and the index's first place | No wrong answer was found. Only a payout that has ended skips its place. A stale answer makes the index keep more. |
 | Rows that only a dead gateway could take | Sound. Only the pause changed, and an unknown fate stays unknown. |
+| A call that was pushed back for nearly all its time | Sound. It is called unsent only if it never left. `PushBackTest`'s old cases are unchanged. Its new one rests on real time, within about 100 ms. |
+| The lead goes only to a replica that serves | Sound. A leader that stops still hands over if none serves. |

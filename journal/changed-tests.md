@@ -389,3 +389,7 @@ No check that was put back found a bug.
 | Rows that only a dead gateway could take | Sound. Only the pause changed, and an unknown fate stays unknown. |
 | A call that was pushed back for nearly all its time | Sound. It is called unsent only if it never left. `PushBackTest`'s old cases are unchanged. Its new one rests on real time, within about 100 ms. |
 | The lead goes only to a replica that serves | Sound. A leader that stops still hands over if none serves. |
+
+## The judge of `treasury` is stricter
+
+It gained [three checks](promise-check.md#the-plan-treasury), and lost none. The plan's load, faults and limits are the same. In `test_treasury.py` the sandbox's transfers now carry their terms, and no assertion changed.

@@ -873,13 +873,25 @@ No plan judges the rest. These are the parts of it that a fault could break:
 - an undone return, and the rivals that are then taken out of a file;
 - `fetch --send`, a plain outbox, a restored directory of files, and funding codes in a report;
 - `owed`, `holds`, `reconcile`, `import`, `differences`, webhooks, and links for workers;
-- the sliding of the hourly limit, and a stop's expiry;
+- the sliding of the hourly limit, a stop's expiry, holds under a stop, and the resuming of all of a bank by its listing;
+- a bank that settles what it had rejected, a lost file that is ruled `rejected`, and the reasons `ref_returned`, `paid_and_replaced` and `long_at_bank`;
+- the order that `outcome_at_ms` gives to an answer and an event;
+- a loss of power, since a killed process keeps its unsynced writes;
 - the command line's tables, the Java client and the worker's page.
 
 ### The plan `treasury`
 
 `office` has a bank that carries only payments, but by HTTP. It has no stop, mirror or file. `treasury` adds two banks by amendment, which the ordinary load leaves alone, since that expects a payment to end within seconds.
 It fetches files by the HTTP route, and not by `fetch --send`, so that every request is on the tape. `test_treasury.py` fails each of its checks with a doctored record, but for the list of things that a run must have seen.
+
+A second reader found three holes in its judge, and no check that was too strict. Each has a doctored record that passed before, and fails now:
+
+- It read a file's amount by dropping the point, so `1000` passed for `10.00`: a payment a hundred times too large.
+- It did not compare a live bank's transfer with the decision's bank, amount, currency and account.
+- It let an id change its slot, and let a logged id get a 404 or `barred`.
+
+Two checks remain weak. Files are fetched within a second, so one is seldom ready when a freeze begins, and that check mostly tests the ledger's refusal to grant.
+And the person rules only `not_executed`, which is rightly refused for a file whose fetch lost its answer. Such payments end on the list for a person, and are never reissued.
 
 ### Runs
 

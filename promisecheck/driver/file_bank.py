@@ -3,6 +3,7 @@
 import asyncio
 import random
 import time
+from decimal import Decimal
 from itertools import count
 from pathlib import Path
 from xml.etree import ElementTree
@@ -38,7 +39,7 @@ def transfers_in(xml: str) -> list[Json]:
     return [
         {
             "reference": each.findtext(".//{*}EndToEndId"),
-            "amount_minor": int(each.findtext(".//{*}InstdAmt", "").replace(".", "")),
+            "amount_minor": Decimal(each.findtext(".//{*}InstdAmt", "")) * 100,
             "currency": each.findall(".//{*}InstdAmt")[0].get("Ccy"),
             "account": each.findtext("{*}CdtrAcct//{*}IBAN"),
         }

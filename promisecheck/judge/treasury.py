@@ -70,7 +70,9 @@ class Treasury:
         ids = {said["reference"]: name for name, words in told for _, said in words}
         self._judge_files(ids)
         self._read_words(ids)
+        self._judge_transfers()
         self._judge_mirror()
+        self._judge_places()
         for name in self._heard:
             self._judge_outcomes(name)
         self._judge_wages()
@@ -111,6 +113,23 @@ class Treasury:
             is_first = not self._words[name]
             self._check(Promise.AT_MOST_ONCE, is_first, 0, "%s has a transfer, and had one before", name)
             self._words[name]["paid"] = 0
+
+    def _judge_transfers(self) -> None:
+        for transfer in self._transfers:
+            decision = self._decisions[transfer["id"]]
+            logged = all(transfer[term] == decision[term] for term in ("bank", *TERMS))
+            self._check(Promise.AS_LOGGED, logged, 0, "a bank got %s, and not %s", transfer, decision)
+
+    def _judge_places(self) -> None:
+        """An id that has had a slot keeps it, and is never called unknown to the log."""
+        for name, heard in self._heard.items():
+            places = {(said["slot"], said["reference"]) for _, said in heard}
+            self._check(Promise.ONE_SLOT, len(places) == 1, heard[-1][0], "%s had %s", name, places)
+        for call in (*self._calls[LOOK_UP], *self._calls[CANCEL]):
+            name = call.sent[0]["id"]
+            if name in self._heard and self._heard[name][0][0] < call.start:
+                known = call.code != 404 and call.answer.get("status") != "barred"
+                self._check(Promise.LOOK_UPS, known, call.end, "%s was logged, and got %s", name, call.got)
 
     def _judge_mirror(self) -> None:
         moved = {transfer["id"] for transfer in self._transfers} | self._fetched_at.keys()

@@ -10,6 +10,7 @@ from promisecheck.driver.treasury import (
     CANCEL,
     ELSEWHERE,
     FREEZE,
+    LOOK_UP,
     PAYOUT,
     RESUME,
     STOP,
@@ -49,7 +50,7 @@ def report(when: float, word: str, about: Json = WAGE) -> Exchange:
     return replace(call(REPORTED, when), got={about["id"]: word})
 
 
-def broken(*tape: Exchange, transferred: int = 0, fed: str = "") -> set[Promise]:
+def broken(*tape: Exchange, transferred: int = 0, fed: str = "", moved: Json = LIVE) -> set[Promise]:
     """The feed repeats each answer, or else says `fed`. The sandbox's transfers are made by second 6."""
     findings, clock = Findings(), BankClock([call("bank_count", 6, next=transferred)])
     feed = [
@@ -61,7 +62,7 @@ def broken(*tape: Exchange, transferred: int = 0, fed: str = "") -> set[Promise]
         for each in sorted(tape, key=lambda each: each.start)
         if each.purpose == PAYOUT
     ]
-    transfers = [{"id": WAGE["id"], "number": number} for number in range(transferred)]
+    transfers = [moved | {"number": number} for number in range(transferred)]
     Treasury(tape, transfers, feed, clock, findings).judge()
     return set(findings.violations)
 
@@ -81,6 +82,22 @@ class FilesTest(unittest.TestCase):
         for change in ({"amount_minor": 1}, {"currency": "CHF"}, {"account": "DE00"}, {"id": "other"}):
             self.assertEqual({Promise.FILES}, broken(fetch(5, WAGE | change), SETTLED, PAID))
         self.assertIn(Promise.FILES, broken(FETCHED, SETTLED, said("paid", 9, WAGE | {"kind": "hold"})))
+
+    def test_a_files_amount_is_in_major_units(self) -> None:
+        hundredfold = replace(FETCHED, got=FETCHED.got | {"xml": FETCHED.got["xml"].replace("10.00", "1000")})
+        self.assertEqual({Promise.FILES}, broken(hundredfold, SETTLED, PAID))
+
+    def test_a_live_bank_gets_only_what_was_logged_for_it(self) -> None:
+        paid = said("paid", 9, LIVE)
+        self.assertFalse(broken(paid, transferred=1))
+        for change in ({"amount_minor": 1}, {"currency": "CHF"}, {"account": "DE00"}, {"bank": "bank-1"}):
+            self.assertEqual({Promise.AS_LOGGED}, broken(paid, transferred=1, moved=LIVE | change))
+
+    def test_a_logged_id_keeps_its_slot_and_is_found(self) -> None:
+        self.assertEqual({Promise.ONE_SLOT}, broken(*HONEST, replace(PAID, got=PAID.got | {"slot": 1})))
+        self.assertFalse(broken(*HONEST, replace(call(LOOK_UP, 1), code=404)))
+        for denial in (replace(call(LOOK_UP, 10), code=404), call(CANCEL, 10, status="barred")):
+            self.assertEqual({Promise.LOOK_UPS}, broken(*HONEST, denial))
 
     def test_an_outcome_needs_the_banks_earlier_word(self) -> None:
         for outcome in ("paid", "rejected", "returned", "recorded", "cancelled"):

@@ -922,13 +922,43 @@ The run's one freeze had no fetch wholly inside it, so the judge rightly said th
 | 342 wages unpaid | The jam, but for 47 that the next row explains |
 | 105 transfers in files that were nobody's | The judge. It knew references only from the engine's answers, which never came. It now takes them from the feed too, and the same record then has no such violation. |
 
-Nothing in it was paid twice, left under a stop or a freeze, or given a false outcome. The plan's load is as it was, and that seed has not been run again.
+Nothing in it was paid twice, left under a stop or a freeze, or given a false outcome. The plan's load is as it was.
 
-**The disk's stall** lasted from about 13:12 to 13:14:45, under other work. The kernel's pressure on I/O read 96%, and leaders in both the log and the ledger handed over for writes that did not finish. Neither plan was run again.
+**The disk's stall** lasted from about 13:12 to 13:14:45, under other work. The kernel's pressure on I/O read 96%, and leaders in both the log and the ledger handed over for writes that did not finish.
 
 - **94007** had ended its load. Two of its four final lists got no answer in 60 s each. Every other check passed, among them all eight promises of the back office.
 - **94004** gave up when a killed log node took over 120 s to be ready. That node opened its state a second after the stall, and 7 s after the clients had stopped. Most of its 654 violations are work that they left unfinished.
   Seven payouts that were never answered were paid as they were sent, which the judge reports as another's slot and as not logged. Four cancellations and two returns had no final answer, and one demand was still queued.
   Nothing was paid twice, and nobody was slashed.
 
-No run had the later fix of the index's wait (873e96f6), nor any change after it. `freezes`, `old-ledgers` and the other plans were not run.
+None of these runs had the later fix of the index's wait (873e96f6), nor any change after it.
+
+### The repeat on 94030be8
+
+That commit has the fixes of both jams, and of the rollback that offers of freezes hid. Each plan ran once, without `--timed` and with `-XX:TieredStopAtLevel=1`. Two clusters ran side by side, on four cores each, which were full throughout the load.
+So **they say nothing of speed**. A seed that had failed kept its plan, rate and limits.
+
+| Plan | Seed | Rate | Commit | Result |
+| --- | --- | --- | --- | --- |
+| `office` | 71006 | 200 | 94030be8 | passed, with 48,297 decisions |
+| `treasury` | 94011 | 100 | 94030be8 | **failed** through the product, with 6 violations. The jam of stops was gone. |
+
+**Why `treasury` failed.** The old system listed 153 returns, and two were never recorded. Those payouts read `paid` in answers and in the feed for the six minutes that remained, so their wages were not reissued.
+A gateway of the running cluster gave both slots as `unclaimed` and spendable: the ledger had released what the log called paid. No node was down at that moment.
+
+| Time | One of the two read |
+| --- | --- |
+| 13:56:24 | `at_bank` |
+| 13:56:26 | `in_doubt` |
+| 13:56:29 | `not_sent` |
+| 13:56:32 | `paid`, and the old system then listed its return |
+| 13:56:58 | `paid` in the feed, in the same millisecond as the other |
+
+The steps between were found by reading:
+
+1. A mirror's look-up answers for the id, and not for the attempt. So one gateway can hear `paid` of an attempt that its own starved gateway gives back unsent. At a real bank those two words exclude each other.
+2. The release reaches the ledger first, which then ignores the execution. The gateway answers the log `executed` all the same.
+3. `LateFacts` waits 20 reviews for the ledger's fact, and presents a payout again only if it is in doubt. It then books `paid`, though the ledger says `not_sent`.
+4. `NewsToLedger` drops the return of a payment that the ledger has as not sent.
+
+No money moved. Every other check passed, and the stricter judge found nothing more in the same record.

@@ -104,9 +104,10 @@ Each run is `office` with seed 71006 at 200 a second, on four cores of a busy ma
 | And `PageTimeout` | 1 | 152 | not ready in 120 s |
 | And `FirstPlace` | 1 | 430 | ready in 23 s at its first start, which had taken 72 and 84; not ready in 120 s after its kill |
 | And a wait of the pages' own | not judged | | ready after both kills, in a step of 72 s |
+| 94030be8, which has them all | **0** | 504, just after every node was killed, and then 50 | ready after both kills, in a step of 93 s |
 
 In the run with `FirstPlace`, the shared disk stalled for nearly two minutes just before that kill. Its repeats drained all the same.
 It showed one more fault, by reading: an empty index asks its one short question before each try at its first page, and that answer kept the wait for the page from growing. Pages now have a wait of their own, which no test guards.
-**No run of this plan has passed on four cores yet**. Only the last reached its last step, and it was stopped there for lack of time.
+The run with that wait was stopped in its last step, for lack of time. **The run of 94030be8 passed**, with 48,297 decisions. It was the only one of that commit, and was made by someone who wrote none of the fixes.
 
 The cores are still too few for this load. While they are full, calls with a `ref` take 2 to 4 s, and many hear `overloaded`.

@@ -101,6 +101,8 @@ final class Payment {
   /** How many attempts it has seen come to nothing. */
   int rounds;
 
+  boolean metRivalAtMirror;
+
   /** The last attempt that was made for its caller, by this request or by one that it names. */
   OptionalLong ownAttempt = OptionalLong.empty();
 

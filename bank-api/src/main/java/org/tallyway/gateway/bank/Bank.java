@@ -96,6 +96,11 @@ public interface Bank {
     return false;
   }
 
+  /** Whether it moves no money, and only tells what another system did with a decision's id. */
+  default boolean isMirror() {
+    return false;
+  }
+
   /** Whether asking costs the bank nothing, as when the answers are in files. */
   default boolean enquiriesAreFree() {
     return false;

@@ -246,6 +246,10 @@ public final class BankDesk {
     return bank.resends().isPresent();
   }
 
+  public boolean isMirror() {
+    return bank.isMirror();
+  }
+
   public boolean enquiriesAreFree() {
     return bank.enquiriesAreFree();
   }

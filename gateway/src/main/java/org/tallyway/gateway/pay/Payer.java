@@ -23,7 +23,6 @@ import org.tallyway.protocol.evidence.Evidence;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.runtime.Halt;
-import org.tallyway.runtime.config.KnownBank;
 import org.tallyway.runtime.flow.Countdown;
 import org.tallyway.runtime.metrics.SlowSteps;
 import org.tallyway.spend.AttemptNumber;
@@ -250,6 +249,7 @@ final class Payer {
 
   private void sent(Payment payment, BankDesk bank, Attempt attempt, BankAnswer answer) {
     payment.ownAttempt = OptionalLong.of(attempt.number());
+    payment.metRivalAtMirror = false;
     endSending(payment, attempt);
     if (PayerRule.afterSending(answer.word()) == Step.FENCE) {
       bank.enquire(attempt, true, last -> heardOfOwn(payment, bank, attempt, last));
@@ -474,7 +474,7 @@ final class Payer {
       return;
     }
     BankDesk bank = served.desk();
-    payment.metRivalAtMirror |= KnownBank.hasMirrorsName(rival.bank());
+    payment.metRivalAtMirror = bank.isMirror();
     long askedAt = world.loop().nanoTime();
     var attempt = new Attempt(payment.reference, rival.attempt());
     if (RivalWaits.forResending(payment, rival, bank).isOverdue()
@@ -599,11 +599,13 @@ final class Payer {
    * could make up for a lost settlement. The attempt may have been shared meanwhile.
    */
   private void recordThenAnswer(Payment payment, long attempt) {
-    PaymentResult result = payment.executedBy(attempt);
     // A mirror answers by id, even for an attempt that its gateway has since given back.
-    boolean mayBeFree = payment.metRivalAtMirror && result instanceof PaymentResult.AlreadySpent;
     Runnable recorded =
-        Countdown.of(2, mayBeFree ? () -> tryAgain(payment, true) : () -> payment.finish(result));
+        Countdown.of(
+            2,
+            payment.metRivalAtMirror
+                ? () -> tryAgain(payment, true)
+                : () -> payment.finish(payment.executedBy(attempt)));
     for (long number : new long[] {attempt, new AttemptNumber(attempt).shared().bits()}) {
       var settlement = new Settlement(payment.slot, number, Ending.EXECUTED);
       if (payment.forLog && payment.sealedIn != null) {

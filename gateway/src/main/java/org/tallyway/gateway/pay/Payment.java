@@ -101,6 +101,7 @@ final class Payment {
   /** How many attempts it has seen come to nothing. */
   int rounds;
 
+  /** Whether its last attempt is at a mirror, and was made by another request. */
   boolean metRivalAtMirror;
 
   /** The last attempt that was made for its caller, by this request or by one that it names. */

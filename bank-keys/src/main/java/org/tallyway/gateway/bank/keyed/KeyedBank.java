@@ -135,6 +135,11 @@ public final class KeyedBank implements Bank, Resends {
   }
 
   @Override
+  public boolean isMirror() {
+    return provider.isMirror();
+  }
+
+  @Override
   public boolean carries(Kind kind) {
     return provider.terms().kinds().contains(kind);
   }

@@ -114,6 +114,11 @@ public interface Provider {
 
   Terms terms();
 
+  /** See {@link Bank#isMirror}. */
+  default boolean isMirror() {
+    return false;
+  }
+
   /** How many requests {@link #send} makes for it. Each counts against the rate limit. */
   default int requestsToSend(Transfer transfer) {
     return 1;

@@ -81,6 +81,11 @@ public final class MirrorProvider implements Provider {
   }
 
   @Override
+  public boolean isMirror() {
+    return true;
+  }
+
+  @Override
   public void send(Transfer transfer, BooleanSupplier mayLeave, Consumer<Word> done) {
     Consumer<String> failed = why -> done.accept(new Word.NotTaken(why, true));
     if (mayLeave.getAsBoolean()) {

@@ -73,9 +73,11 @@ final class Call extends Timeouts.Entry {
   /**
    * Ends it unsent if it was pushed back for nine tenths of its time. Sent now, it would only load
    * the server, and leave its sender unsure of the outcome.
+   *
+   * @param pushedBackAt when its server last kept a call waiting
    */
-  void endIfTooLateToSend() {
-    if (ageNanos() > request.timeout().toNanos() / 10 * 9 && pushedBack.getAsBoolean()) {
+  void endIfTooLateToSend(long pushedBackAt) {
+    if (ageNanos() > request.timeout().toNanos() / 10 * 9 && pushedBackAt - madeAt >= 0) {
       fail(HttpResult.NotSent.PUSHED_BACK);
     }
   }

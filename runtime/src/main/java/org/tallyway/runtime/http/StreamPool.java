@@ -56,6 +56,7 @@ final class StreamPool implements Pool {
   /** Why calls last had to wait. */
   private boolean lackedWindow;
 
+  private long pushedBackAt;
   private boolean dialling;
   private long dialledAt;
   private boolean lastDialFailed;
@@ -68,6 +69,7 @@ final class StreamPool implements Pool {
     this.server = server;
     this.serial = serial;
     spellBegan = loop.nanoTime();
+    pushedBackAt = spellBegan - Duration.ofDays(1).toNanos();
   }
 
   @Override
@@ -140,10 +142,11 @@ final class StreamPool implements Pool {
       }
       if (best == null) {
         lackedWindow = usable.stream().anyMatch(StreamConnection::lacksWindow);
+        pushedBackAt = lackedWindow ? loop.nanoTime() : pushedBackAt;
         return;
       }
       Call next = waiting.remove();
-      next.endIfTooLateToSend();
+      next.endIfTooLateToSend(pushedBackAt);
       if (!next.isFinished()) {
         best.send(next);
       }

@@ -327,6 +327,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [memory-snapshot-goes-unnoticed](memory-snapshot-goes-unnoticed.md) | A node that was resumed from a snapshot of its memory went on as if nothing had happened |
 | [mended-replica-garbles-its-mirror](mended-replica-garbles-its-mirror.md) | A mended log replica never proved a new window again |
 | [merge-is-undone-by-older-amendment](merge-is-undone-by-older-amendment.md) | `init merge` reported success, and an older amendment undid it on every node |
+| [mirror-calls-a-free-slot-paid](mirror-calls-a-free-slot-paid.md) | A payout at a mirror read paid while its slot was free, and its return was lost |
 | [misfit-hold-blocks-a-hold](misfit-hold-blocks-a-hold.md) | A hold that could never go kept a sound hold at `retry` |
 | [misfit-keeps-a-claw-back-waiting](misfit-keeps-a-claw-back-waiting.md) | A claw-back that fitted waited behind one that could never go |
 | [misfit-payment-blocks-a-release](misfit-payment-blocks-a-release.md) | A payment that no longer fitted its hold kept a sound release at `retry` |

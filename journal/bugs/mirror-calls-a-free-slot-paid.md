@@ -9,4 +9,4 @@ The ledger rightly ignored the second's settlement, but that gateway told the lo
 
 `GET /v1/payments/…` at a gateway still passes on the mirror's word for an attempt that is held. That is true of the old system, and the ledger follows once the payout is presented again.
 
-**Test.** `MirrorTest` forces that order in simulated time. Without the fix the ledger ends at `not_sent`.
+**Test.** `MirrorRaceTest` forces that order in simulated time, also for a caller that names its attempt. The first fix told a mirror by its name, which a real bank from 0.4.0 can have, and missed that caller. A second reader found both, and the adapter now says it.

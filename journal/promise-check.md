@@ -942,6 +942,9 @@ So **they say nothing of speed**. A seed that had failed kept its plan, rate and
 | --- | --- | --- | --- | --- |
 | `office` | 71006 | 200 | 94030be8 | passed, with 48,297 decisions |
 | `treasury` | 94011 | 100 | 94030be8 | **failed** through the product, with 6 violations. The jam of stops was gone. |
+| `old-ledgers` | 94101 | 200 | 94030be8 | passed, with 12,768. Nobody has seen this plan fail on the rollback that offers of freezes hid, so it is no proof of that fix. |
+| `brakes` | 94004 | 200 | 94030be8 | passed, with 34,758. This is the seed that had failed in the disk's stall. |
+| `freezes` | 94102 | 200 | 94030be8 | passed, with 48,998 |
 
 **Why `treasury` failed.** The old system listed 153 returns, and two were never recorded. Those payouts read `paid` in answers and in the feed for the six minutes that remained, so their wages were not reissued.
 A gateway of the running cluster gave both slots as `unclaimed` and spendable: the ledger had released what the log called paid. No node was down at that moment.
@@ -962,3 +965,6 @@ The steps between were found by reading:
 4. `NewsToLedger` drops the return of a payment that the ledger has as not sent.
 
 No money moved. Every other check passed, and the stricter judge found nothing more in the same record.
+
+`MirrorRaceTest` forces the first two steps on simulated time, and failed on 94030be8. Since c51a464b, a gateway that hears `paid` of another's attempt at a mirror reads the ledger before it answers, and claims the slot anew if it is free.
+A real bank is not treated so, since a new claim there could pay twice.

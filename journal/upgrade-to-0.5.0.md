@@ -24,7 +24,7 @@ Payouts must be paid unasked, and be found from the old cursor. Each paper must 
 
 ## Results
 
-All on four cores, which each trial shared with another cluster or a build. So the times are upper bounds, and no measure of the pause. The last release was 300dca3b, or d504e8fd where the index was upgraded too. Releases before 0.3.0 have no index.
+All on four cores, which each trial but the last shared with another cluster or a build. So the times are upper bounds, and no measure of the pause. The last release was 300dca3b, or d504e8fd where the index was upgraded too. Releases before 0.3.0 have no index.
 
 | From | Payments, each made once | `pause` to `resume`, s | Engine's longest wait, s | Result |
 | --- | --- | --- | --- | --- |
@@ -36,9 +36,10 @@ All on four cores, which each trial shared with another cluster or a build. So t
 | 0.3.0, index upgraded | 4,980 | 13 and 14 | 13 | passed |
 | 0.4.0 (3aa52690), index left on 0.4.0 | 2,770 | 22 | 18 | passed |
 | 0.4.0, index upgraded | | 27 | over 120 | **the engine gave up,** while the machine's disk stalled |
+| 0.4.0, index upgraded, to 94030be8 | 2,200 | 13 | 12 | passed |
 
-The script at first left the index out, against the manual's steps. In the last run, other work stalled the machine's disk for two minutes: Linux gave 98% as the pressure on I/O, and the load average was 500.
-A board node took 61 s to be ready, and the shard had no leader for 52 s. Then the backlog was paid unasked and the backups were restored, but the run ended before its last checks. Its bank had made 2,420 payments, none twice. It was not repeated.
+The script at first left the index out, against the manual's steps. In the run where the engine gave up, other work stalled the machine's disk for two minutes: Linux gave 98% as the pressure on I/O, and the load average was 500.
+A board node took 61 s to be ready, and the shard had no leader for 52 s. Then the backlog was paid unasked and the backups were restored, but the run ended before its last checks. Its bank had made 2,420 payments, none twice. It was repeated once, unchanged, on 94030be8, with four cores of its own and no such stall.
 The run from 0.3.0 makes the same upgrade from 0.4.0, with the index.
 
 ## What it found

@@ -935,7 +935,7 @@ None of these runs had the later fix of the index's wait (873e96f6), nor any cha
 
 ### The repeat on 94030be8
 
-That commit has the fixes of both jams, and of the rollback that offers of freezes hid. Each plan ran once, without `--timed` and with `-XX:TieredStopAtLevel=1`. Two clusters ran side by side, on four cores each, which were full throughout the load.
+That commit has the fixes of both jams, and of the rollback that offers of freezes hid. Each row is one run, without `--timed` and with `-XX:TieredStopAtLevel=1`. Two clusters ran side by side, on four cores each, which were often full.
 So **they say nothing of speed**. A seed that had failed kept its plan, rate and limits.
 
 | Plan | Seed | Rate | Commit | Result |
@@ -945,6 +945,8 @@ So **they say nothing of speed**. A seed that had failed kept its plan, rate and
 | `old-ledgers` | 94101 | 200 | 94030be8 | passed, with 12,768. Nobody has seen this plan fail on the rollback that offers of freezes hid, so it is no proof of that fix. |
 | `brakes` | 94004 | 200 | 94030be8 | passed, with 34,758. This is the seed that had failed in the disk's stall. |
 | `freezes` | 94102 | 200 | 94030be8 | passed, with 48,998 |
+| `treasury` | 94011 | 100 | c51a464b | passed, with 21,457, after [the fix of that fault](bugs/mirror-calls-a-free-slot-paid.md), and by the stricter judge |
+| `mix` | 94103 | 300 | c51a464b | passed, with 48,649 |
 
 **Why `treasury` failed.** The old system listed 153 returns, and two were never recorded. Those payouts read `paid` in answers and in the feed for the six minutes that remained, so their wages were not reissued.
 A gateway of the running cluster gave both slots as `unclaimed` and spendable: the ledger had released what the log called paid. No node was down at that moment.
@@ -968,3 +970,6 @@ No money moved. Every other check passed, and the stricter judge found nothing m
 
 `MirrorRaceTest` forces the first two steps on simulated time, and failed on 94030be8. Since c51a464b, a gateway that hears `paid` of another's attempt at a mirror reads the ledger before it answers, and claims the slot anew if it is free.
 A real bank is not treated so, since a new claim there could pay twice.
+The race had hit two payouts in a run, and the record does not show whether it arose in the run that passed. So that test is the proof of the fix, and the run is not.
+
+No run had 7e5041a1, which changes when the HTTP client calls a late request unsent. `restarts`, `payday` and `rivals` were last run on 36409a21.

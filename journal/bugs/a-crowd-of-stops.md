@@ -21,5 +21,5 @@ This serves tokens, freezes and limits too. Orders that find the same settings s
 
 **Test.** `StopsTest.aCrowdOfOrdersSharesTheExchangesOfSettings` counts messages between six nodes: 76 for a lone order, and 17 for each of 200, where it was 64. `SharedRoundsTest` has the order of rounds.
 
-**The same plan again.** At 94030be8, `treasury` with seed 94011 did not jam. It had 6 violations in place of 1,046, all from [another fault, at the mirror](../promise-check.md#the-repeat-on-94030be8), so it still failed.
+**The same plan again.** At 94030be8, `treasury` with seed 94011 did not jam. It had 6 violations in place of 1,046, all from [another fault, at the mirror](../promise-check.md#the-repeat-on-94030be8), so it still failed. It passed at c51a464b, which fixes that.
 After every node was killed, on cores that were full, nearly all of the engine's calls got 503 or no answer for about a minute. Such answers then thinned out, and had all but ended 135 s after the kill. Each of the 549 stopped wages waited until it was let go.

@@ -43,7 +43,7 @@ Not built: keeping every bucket in the heap. It would end a read that is a tenth
 
 ## What is missed
 
-[sizing.md](../docs/sizing.md#measured) has the figures.
+[The figures](figures-of-earlier-builds.md#long-histories-before-old-accounts-were-made-cheaper) are kept with those of earlier builds.
 
 - **A payment within 1.2 times an empty log's.** It is 1.03 with 20 million accounts, and 2.05 with 200 million. The accounts cause that more than the ids: the public format hashes a bucket of 190 rows for each change, on all seven archives. Alone, an archive then takes 22 µs a decision to fetch and seal, against 8.
 - **220 and 180 bytes a decision.** A payout takes about 260 and 250 to 265. An entry's own 199 [keep the whole tag](history-in-objects.md#the-tag), and the rest are ids and keys, which do not compress.

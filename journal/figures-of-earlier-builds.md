@@ -1,6 +1,6 @@
 # Figures of earlier builds
 
-These have not been taken again on release 0.3.0.
+The manual once gave these. [one-machine-at-0.5.0](one-machine-at-0.5.0.md) has the figures that were taken again.
 
 ## One machine, while the path was rebuilt
 
@@ -120,3 +120,96 @@ worst time through HTTP or Java is usually the first, on cold code.
 The start-up rows time the installed command by itself, against an idle cluster. `./tallyway` adds about 40 ms,
 and HTTPS about 100 ms, or 300 ms to `status`. `statement` and `demand` first wait up to 250 ms for
 a new block. [The journal](other-features.md) has what was tried.
+
+## Release 0.3.0 against 0.2.1, on one machine
+
+Each is `scripts/path-figures` on 32 cores, with banks that have fences. The two took turns.
+
+| | Before the log had one owner for each payout | Release 0.2.1 |
+| --- | --- | --- |
+| 6,000 a second singly: added p99, ms | 44, 30, 28 | 26, 29, 21 |
+| The servers' cores then | 5.1, 5.3, 4.8 | 10.7, 10.3, 10.2 |
+| Most in lists of 100, thousands a second | 101, 111, 112 | 87, 110, 118 |
+| Processor time for each of those, less the board's, µs | 167, 152, 150 | 251, 179, 182 |
+
+In one run each, with instant banks, a lane paid 40,000 a second singly at a p99 of 71 ms, and 70,000 at 126 ms. An idle cluster uses 1.2 cores.
+PostgreSQL with two standbys, measured on another day, has a p99 of 5 ms at 6,000 a second, and commits over 200,000 a second in lists.
+
+## At aec457d3, on separate machines
+
+The sites were 30 ms apart, and held two, two and one of each group's five replicas.
+
+### Three sites, against PostgreSQL
+
+```sh
+tallyway bench --rate 6000 --warmup 45 --seconds 30 --bank-ms 1000,3000 --timeout 20
+```
+
+The load is 6,000 a second singly, with real banks and a new log. Each log replica and each of three gateways has 8 cores, and each ledger replica and watch 4. The three systems took turns.
+
+| | Paid a second | Added p50, ms | Added p99, ms | Servers' cores |
+| --- | --- | --- | --- | --- |
+| Before the log had one owner for each payout | 5,974; 5,976; 5,982 | 98; 85; 87 | 168; 125; 110 | 8.6; 8.9; 9.6 |
+| Release 0.2.1 | 3,442; 2,606; 2,626 | 4,293; 19,448; 18,989 | 31,506; 31,146; 37,585 | 17.9; 13.6; 18.1 |
+| PostgreSQL 15 | 5,499; 4,631; 4,513 | 9,628; 7,296; 13,795 | 12,961; 16,676; 17,653 | 5.0; 3.8; 4.3 |
+
+The last two did not keep up, so their waits are those of a growing queue. PostgreSQL commits two rows in turn, with no HTTP, proofs or bank, and waits for two of four standbys.
+It had 900 clients, and more may have helped it.
+
+### More lanes
+
+Each lane and its shard share three machines of 2 cores, and have a gateway on a fourth. All are in one site, and the load is lists of 500 to instant banks, for 30 s.
+
+| Lanes and shards | Thousands a second |
+| --- | --- |
+| 1 | 28, 25, 25 |
+| 8 | 134, 145, 140 |
+
+That is 5.5 times. The runs with one lane came first, on the same machines. Each list waited for its slowest lane, so [the generator may have been the limit](lanes-from-the-start.md#eight-lanes).
+
+## Long histories, before old accounts were made cheaper
+
+One machine with 32 cores ran every node, with five replicas. Old history was only in two test stores, of which one was down and the other took 60 ms. A figure is one run unless it says otherwise, and no answer was wrong. [The journal](stalls-on-an-old-log.md) has the builds and the goals.
+
+```sh
+tallyway scale preload --dir DIR --replicas 5 --leaves 1000000000 --subjects 200000000
+DEMANDS=50000 OVER=30 scripts/old-log-figures DIR sizes lists lane proofs replica flood
+```
+
+| Decisions; accounts | None | 10 million; 2 million | 100 million; 20 million | 1 billion; 200 million |
+| --- | --- | --- | --- | --- |
+| The preload | | 9 s | 65 s | 507 s |
+| Objects, with no payout among the decisions | | 2.0 GB | 20 GB | 206 GB |
+| A replica's state | | | 2.1 GB | 17 GB, of which the counts are 10 |
+| A cold statement of 1,500 entries, at two nodes | | 1.6 and 1.4 s | 1.7 and 1.6 s | 2.3 and 2.0 s |
+| A killed lane proves a new seal | 5.4 s | 3.3 s, with no load before | 6.4 s | 4.0 s |
+| An empty replica serves | | 5 s | 20 s | 116 s |
+| Processor time for a payment, in lists at 20,000 a second | 433 µs | | 448 µs | 842 to 906 µs, in three runs |
+
+Payments waited this long on the largest log, and none was refused or left unfinished:
+
+| Load | Runs | 99th percentile | Longest |
+| --- | --- | --- | --- |
+| 20,000 a second in lists, after 30 s of that load | 3 | 168 to 230 ms | 314 ms |
+| 6,000 a second, beside 50,000 cold demands in 30 s | 2 | 117 and 174 ms | 342 ms |
+
+Every demand was answered within 48 s, and no seal took over 3.2 s.
+
+With 200 million accounts, a new process needs spare cores while its heap grows. A whole cluster on seven cores paid 5,400 to 7,300 a second in its first minute, and 19,600 later. Offered 10,000 in that minute, it kept some payments waiting for 40 s.
+
+Lists that were sent flat out once waited 2.3 s, and the cause was not found.
+
+### Bytes of a decision
+
+Bold figures were measured, and the rest are arithmetic.
+
+| Bytes a decision | Log's disk | Log's objects | Watch's disk | Watch's objects |
+| --- | --- | --- | --- | --- |
+| entries | | **199** | | **199** |
+| where entries lie, and the windows' records | 2.6 | | 2.6 | |
+| ids | **6** | **16** in lists, and 20 singly | | |
+| a payout's bank and locked key | | **34** | | |
+| outcomes and their feed, with the [spare copy](../log/README.md#the-journal-of-ids) | twice **1.5** | | | |
+| the journal of ids | | | | **50 to 63** |
+
+The ledger's 0.9 bytes a claim and the board's 420 bytes a window were measured on release 0.1.0. A new watch's 63,000 decisions a second are from a log of 5 million.

@@ -43,7 +43,7 @@ An engine meets the same limits, though: it needs payouts in flight for each lan
 
 ### The trial that needs separate machines
 
-Use the machines of [the manual's run](../docs/performance.md#more-lanes), with a generator's machine for each lane, and a bank's machine that stays under half busy. Run each step three times in turn, with `--rate max --batch 500 --warmup 20 --seconds 30`.
+Use the machines of [the first run](figures-of-earlier-builds.md#more-lanes), with a generator's machine for each lane, and a bank's machine that stays under half busy. Run each step three times in turn, with `--rate max --batch 500 --warmup 20 --seconds 30`.
 
 | Step | Generators | If it shows |
 | --- | --- | --- |

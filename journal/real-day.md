@@ -11,7 +11,7 @@ Its "sites" are relays, and its nodes share one set of files. So these are open:
 4. Do 8 lanes and shards carry 7 times what one does?
 5. Do the promises hold when machines lose their unsynced writes?
 
-[The manual](../docs/performance.md#separate-machines) has the answers to the first four. The fifth is yes, below.
+[The manual](../docs/performance.md#separate-machines) has the answers to the first two, and [the earlier figures](figures-of-earlier-builds.md#at-aec457d3-on-separate-machines) those to the next two. The fifth is yes, below.
 
 ## One command
 

@@ -232,7 +232,7 @@ The ledger's one loop is the next limit, at about 85,000 a second by arithmetic.
 
 ## On one machine
 
-The short day has 6,000 cash-outs and a file of 20,000 a second, on 32 cores. Each build ran three times in turn with 3aa52690, on different days and hosts. [The manual](../docs/performance.md#an-old-log-through-faults) has the later pair.
+The short day has 6,000 cash-outs and a file of 20,000 a second, on 32 cores. Each build ran three times in turn with 3aa52690, on different days and hosts. [A third pair](one-machine-at-0.5.0.md#stalls) came after the recorder was mended.
 
 | | 3aa52690, then 9e888b7d | 3aa52690, then fa071b41 | Goal |
 | --- | --- | --- | --- |

@@ -82,7 +82,7 @@ These add up to the goals: 2.5 cores at 6,000 single payouts a second with five 
 
 **One goal of eleven is met.** Single payouts take under half the cores, and did not stall. Lists are no cheaper than before, and at banks with fences they were slower in the one pair of runs.
 
-[The manual](../docs/performance.md#one-machine) has the method. Release 0.2.1 is 1ba0dbf7. Cells with three runs are of bf693f1b, in turn with the release. Cells with one are of e727c264, since time ran short. Banks have keys unless a row says otherwise.
+The method is `scripts/path-figures`. Release 0.2.1 is 1ba0dbf7. Cells with three runs are of bf693f1b, in turn with the release. Cells with one are of e727c264, since time ran short. Banks have keys unless a row says otherwise.
 
 | One machine, 32 cores | Goal | 1ba0dbf7 | Rebuilt | |
 | --- | --- | --- | --- | --- |

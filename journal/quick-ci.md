@@ -107,3 +107,6 @@ The replay gives about 23 minutes on 32 cores, so **the aim of 20 is missed.** W
 
 Maven's `-T` holds a module back until the tests of those below it have ended, and the modules form nearly a chain. It would also let the simulator starve a cluster.
 So `./tallyway test` gives its classes to CI's scheduler, where that can run and there are four cores, and otherwise runs Maven as before.
+
+On two cores, that run once ran out of heap in `StallsTest`. One trial keeps 1.5 GB alive, mostly in large arrays, and all tests had 2 GB. The simulator's now have 3 GB.
+A whole run with the changes above took 25 min 14 s.

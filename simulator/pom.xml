@@ -8,6 +8,11 @@
   </parent>
   <artifactId>tallyway-simulator</artifactId>
 
+  <properties>
+    <!-- One run under load holds every node of a deployment, which takes over 1.5 GB. -->
+    <tallyway.testHeap>3g</tallyway.testHeap>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.tallyway</groupId>

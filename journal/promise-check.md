@@ -972,4 +972,13 @@ No money moved. Every other check passed, and the stricter judge found nothing m
 A real bank is not treated so, since a new claim there could pay twice.
 The race had hit two payouts in a run, and the record does not show whether it arose in the run that passed. So that test is the proof of the fix, and the run is not.
 
-No run had 7e5041a1, which changes when the HTTP client calls a late request unsent. `restarts`, `payday` and `rivals` were last run on 36409a21.
+### After the last fix, on 5a16cf74
+
+The checker chose these plans, and an author of the code started them. Each had six cores, and passed. `restarts` and `rivals` were last run on 36409a21.
+
+| Plan | Seed | Rate | Decisions |
+| --- | --- | --- | --- |
+| `mix` | 95001 | 300 | 43,406 |
+| `old-ledgers` | 95002 | 200 | 20,631 |
+| stops, files and a mirror, through kills | 95003 | 100 | 6,469 |
+| limits, batches and freezes, through kills | 95006 | 150 | 9,324 |

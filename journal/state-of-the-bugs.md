@@ -43,6 +43,12 @@ These remain.
 | [Two exports of one day in which nothing tells a repeat from a copy](bugs/exports-of-one-day-hid-a-repeat.md) | No fix is possible |
 | [A log of 0.2.0 pays through today's gateways, and did no harm](bugs/new-log-pays-through-older-gateways.md) | No fix is possible |
 
+These have no test, and were only read or seen once:
+
+- After an entry is lost for good, `pause` always exits 3. Such a deployment cannot meet the upgrade's "go on only if it succeeds".
+- A refusal whose bar takes over 3 s [reads `invalid` on its repeat](upgrade-to-0.5.0.md).
+- A crooked log that was restarted at once [did not lead within 90 s](shared-cases.md).
+
 The first four [waits under overload](../docs/performance.md#overload) were not run again.
 
 ## What the fixes of 0.4.0 cost

@@ -68,6 +68,7 @@ final class Rollout {
             "There is no way back. Start " + config.name() + " on that release.");
       }
     }
+    SameRelease.usePrevious();
     if (Files.exists(finished(data))) {
       SameRelease.useNewest();
     } else if (Files.exists(kept(data, PEER_VERSION))) {

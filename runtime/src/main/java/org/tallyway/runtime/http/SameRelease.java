@@ -11,12 +11,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SameRelease {
   /** Raise it in each release that changes such a call, or what those nodes store. */
-  public static final int PEER_VERSION = 5;
+  public static final int PEER_VERSION = 6;
 
-  /**
-   * The version that this program can run beside. It is the same as its own here, since release
-   * 0.4.0 can only be left in a pause.
-   */
+  /** The version that this program can run beside, which is that of release 0.5.0. */
   public static final int PREVIOUS = 5;
 
   /** The fields of a node's health. Releases before 0.4.0 have neither. */
@@ -30,20 +27,34 @@ public final class SameRelease {
   private static final String SCHEME = "Tallyway-";
   private static final Pattern ANY_SCHEME = Pattern.compile(SCHEME + "(\\d{1,4}) ");
 
-  // A process runs one node, and these belong to its program.
-  private static volatile int least = PREVIOUS;
-  private static volatile int active = PREVIOUS;
+  // A process runs one node, and these belong to its program. A node sets them as it starts.
+  private static volatile int least = PEER_VERSION;
+  private static volatile int active = PEER_VERSION;
 
   private SameRelease() {}
 
-  /** The version that this node sends and stores. It never falls. */
+  /** The version that this node sends and stores. It never falls while the node serves. */
   public static int active() {
     return active;
+  }
+
+  /**
+   * Whether this node may send, propose and store what the previous release cannot read. Never ask
+   * while applying a command, since replicas learn it at different moments.
+   */
+  public static boolean isFinished() {
+    return active == PEER_VERSION;
   }
 
   /** The oldest program that this node works with. */
   public static int least() {
     return least;
+  }
+
+  /** Only before the node serves. */
+  public static void usePrevious() {
+    least = PREVIOUS;
+    active = PREVIOUS;
   }
 
   /** Only once the node's disk says so, like the next. */

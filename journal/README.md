@@ -13,6 +13,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [decoy-evidence](decoy-evidence.md) | A repeated offence is free only if it charges the same window, and a withdrawal outlasts a crowd. |
 | [slips-and-account-forms](slips-and-account-forms.md) | New checks bar new receipts and leave the format alone. |
 | [refusals](refusals.md) | A refusal with no receipt rests on the lane's log, which holds barred ids and the banks' terms. |
+| [a-new-deployment-is-finished](a-new-deployment-is-finished.md) | A new deployment starts in the newest peer version, by a file beside each node's settings. |
 | [levels](levels.md) | A group uses new commands and rules only once every member knows them. |
 | [amendments](amendments.md) | A status repeats the few changes that a verifier needs, and board nodes endorse what no rule can check. |
 | [signatures](signatures.md) | One signature for each batch, measured against one for each receipt. |

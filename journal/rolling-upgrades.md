@@ -53,7 +53,7 @@ That let these go: the ledger's two older forms of outcomes, the board's second 
 ## What is left
 
 - Board nodes, watches and the index have no way back.
-- A node with an empty disk starts in the earlier version until a peer tells it otherwise. So a release that has two versions must have its founding end with `upgrade finish`.
+- A node with an empty disk starts in the earlier version until a peer tells it otherwise, [unless its deployment is new](a-new-deployment-is-finished.md).
 - Nothing checks that a release keeps to [the rules](../runtime/README.md#changing-a-call-or-a-format). From the next release on, `UpgradeTest` should roll from this one.
 
 ## Checked independently

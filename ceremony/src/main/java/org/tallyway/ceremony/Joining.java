@@ -23,6 +23,7 @@ import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Token;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.config.WatchTeam;
+import org.tallyway.runtime.http.SameRelease;
 
 /** The last step: one party checks the trust file, and sets up its own nodes. */
 public final class Joining {
@@ -78,6 +79,7 @@ public final class Joining {
               pinning ? pinned : List.of(),
               banks,
               Map.of());
+      markAsNewDeployment(files, node);
       install(files, trust, authority, node, settings);
     }
     return card.nodes();
@@ -140,15 +142,28 @@ public final class Joining {
     Rules.checkNodes(all, before);
     Trust after = before.withNodes(all);
     Authority authority = authority(files);
+    boolean foundedInThisVersion =
+        before.nodes().stream()
+            .anyMatch(node -> Files.exists(files.foundedIn(node.name(), SameRelease.PEER_VERSION)));
     for (int i = 0; i < seats.size(); i++) {
       Node node = all.get(before.nodes().size() + i);
       Path dataDir = files.root().resolve(dataDir(node));
       PrivateFiles.createDirectory(dataDir);
       markNewGroup.ifPresent(mark -> mark.accept(dataDir));
+      if (foundedInThisVersion) {
+        markAsNewDeployment(files, node);
+      }
       install(files, after, authority, node, models.get(i).withDataDir(dataDir(node)));
     }
     PrivateFiles.publish(files.trust(), JsonFiles.text(after));
     return after;
+  }
+
+  /** Such a node has no upgrade to finish, so it follows this release's rules from the start. */
+  private static void markAsNewDeployment(PartyDirectory files, Node node) {
+    if (node.role().isUpgradedTogether()) {
+      PrivateFiles.write(files.foundedIn(node.name(), SameRelease.PEER_VERSION), "");
+    }
   }
 
   /** Gives each of the party's nodes a new TLS key and certificate, and returns those nodes. */

@@ -8,7 +8,8 @@ import org.tallyway.sandbox.cluster.Shell;
 /** An earlier release, built from this repository's history. The build is kept between runs. */
 enum OldRelease {
   V0_1_0("7a7aeed"),
-  V0_4_0("3aa5269");
+  V0_4_0("3aa5269"),
+  V0_5_0("f755dce");
 
   private final String commit;
 

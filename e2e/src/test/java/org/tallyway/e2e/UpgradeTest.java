@@ -23,15 +23,14 @@ import org.tallyway.sandbox.cluster.Shell;
 import org.tallyway.sandbox.cluster.Throwaway;
 
 /**
- * Follows docs/operating/install.md from release 0.4.0, and on to a pretend next one, while an
+ * Follows docs/operating/install.md from releases 0.4.0 and 0.5.0, and on to a pretend next one, while an
  * engine keeps paying.
  */
 @SuppressWarnings("NullAway.Init")
 @Tag("long")
-@InParts(3)
+@InParts(4)
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 class UpgradeTest {
-  private static final int LATER = SameRelease.PEER_VERSION + 1;
   private static final List<String> PAID = Payroll.ids("paid", 20);
   private static final List<String> UNPAID = Payroll.ids("unpaid", 5);
 
@@ -133,9 +132,19 @@ class UpgradeTest {
             Cluster.ROOT.resolve("scripts/build-later-release"), Cluster.ROOT.resolve("e2e/target"))
         .run(built.toString())
         .expect(0);
-    var load = foundUnderLoad(Cluster.LAUNCHER);
-    try (var later = new Shell(built.resolve("tallyway"), cluster.file(""));
+    rollAndFinish(Cluster.LAUNCHER, built.resolve("tallyway"), SameRelease.PEER_VERSION + 1);
+  }
+
+  @Test
+  void soIsThisReleaseBesideTheLast() throws Exception {
+    rollAndFinish(OldRelease.V0_5_0.launcher(), Cluster.LAUNCHER, SameRelease.PEER_VERSION);
+  }
+
+  private void rollAndFinish(Path from, Path to, int version) throws Exception {
+    var load = foundUnderLoad(from);
+    try (var later = new Shell(to, cluster.file(""));
         load) {
+      assertThat(together()).allMatch(node -> activeVersion(node) == version - 1);
       LocalNode forgotten = cluster.node("gateway-1");
       List<LocalNode> others = new ArrayList<>(together());
       others.removeIf(node -> node.node().equals(forgotten.node()));
@@ -148,23 +157,23 @@ class UpgradeTest {
       cluster.signal(forgotten, "STOP");
       // As a command that dies once it has told one replica to finish.
       LocalNode told = cluster.leader(Role.LEDGER).orElseThrow();
-      cluster.nodes(Role.LEDGER).forEach(replica -> order(replica, false));
-      assertThat(others).allMatch(node -> activeVersion(node) < LATER);
-      order(told, true);
+      cluster.nodes(Role.LEDGER).forEach(replica -> order(replica, version, false));
+      assertThat(others).allMatch(node -> activeVersion(node) < version);
+      order(told, version, true);
       crashInto(later, told);
-      Web.until("a gateway learns of it", () -> activeVersion(cluster.node("gateway-0")) == LATER);
+      Web.until("a gateway learns of it", () -> activeVersion(cluster.node("gateway-0")) == version);
       Shell.Running finishing = later.start(List.of("upgrade", "finish"));
-      Path kept = dataOf(cluster.node("log-0-0")).resolve("peer-version-" + LATER);
+      Path kept = dataOf(cluster.node("log-0-0")).resolve("peer-version-" + version);
       Web.until("the log's first disk is kept", () -> Files.exists(kept));
       crashInto(later, cluster.leader(Role.LOG).orElseThrow());
       finishing.await().expect(0);
       load.awaitProgress();
-      assertThat(others).allMatch(node -> activeVersion(node) == LATER);
+      assertThat(others).allMatch(node -> activeVersion(node) == version);
 
       cluster.signal(forgotten, "CONT");
       awaitRefusalOf(forgotten);
       rollTo(later, List.of(forgotten), load);
-      Web.until("it learns of the finish", () -> activeVersion(forgotten) == LATER);
+      Web.until("it learns of the finish", () -> activeVersion(forgotten) == version);
       LocalNode replica = cluster.node("log-0-1");
       cluster.stop(replica);
       assertThat(old.run("node", "log-0-1").err()).contains("no way back");
@@ -182,9 +191,9 @@ class UpgradeTest {
     }
   }
 
-  private static void order(LocalNode replica, boolean finish) {
+  private static void order(LocalNode replica, int version, boolean finish) {
     String token = AdminTokens.of(replica.files(), replica.node().role()).newest();
-    String order = "{\"version\": %d, \"finish\": %s}".formatted(LATER, finish);
+    String order = "{\"version\": %d, \"finish\": %s}".formatted(version, finish);
     assertThat(Web.post(replica.node().url(), SameRelease.UPGRADE_PATH, token, order).status())
         .isEqualTo(200);
   }

@@ -151,7 +151,7 @@ class NodeContextTest {
           .asString()
           .isEqualTo(
               "{\"ready\":false,\"leader\":true,\"peer_version\":%s,\"active_version\":%s}",
-              SameRelease.PEER_VERSION, SameRelease.PREVIOUS);
+              SameRelease.PEER_VERSION, SameRelease.PEER_VERSION);
       assertThat(get(client, node, "/metrics", "").body())
           .asString()
           .contains(

@@ -125,6 +125,14 @@ public record PartyDirectory(Path root) {
     return node(node).resolve("pin.json");
   }
 
+  /**
+   * Present if the node's deployment was founded in this peer version, so that no earlier program
+   * has ever belonged to it. It lies with the settings, to outlast the node's disk.
+   */
+  public Path foundedIn(String node, int peerVersion) {
+    return node(node).resolve("founded-in-version-" + peerVersion);
+  }
+
   public Path knownReplicas(String node) {
     return learntBy(node).resolve("replicas.json");
   }

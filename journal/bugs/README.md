@@ -706,3 +706,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [wrong-bank-line-gets-tick](wrong-bank-line-gets-tick.md) | A bank line of the wrong direction or currency got a tick |
 | [wrong-clock-misdates-bank-file](wrong-clock-misdates-bank-file.md) | A gateway with a wrong clock asked a file bank to pay on another day |
 | [wrong-clock-misreads-retry-after](wrong-clock-misreads-retry-after.md) | A gateway with a wrong clock misread a `Retry-After` date |
+| [over-128-payouts-cannot-be-resumed](over-128-payouts-cannot-be-resumed.md) | Over 128 waiting payouts could not be resumed |

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.brakes.Limits;
 import org.tallyway.client.brakes.LimitsOrder;
 import org.tallyway.client.payout.Particulars;
@@ -29,6 +31,7 @@ import org.tallyway.client.payout.WaitReason;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 
@@ -53,6 +56,13 @@ class NamedRemovalsTest {
         "/",
         exchange -> {
           byte[] asked = exchange.getRequestBody().readAllBytes();
+          if (asked.length > 0 && namesOnlyStopped(Json.parse(asked))) {
+            byte[] refusal = new Problem(409, "conflict", "A stop covers it.").response().body();
+            exchange.sendResponseHeaders(409, refusal.length);
+            exchange.getResponseBody().write(refusal);
+            exchange.close();
+            return;
+          }
           byte[] answer =
               Json.object(
                   answer(
@@ -141,6 +151,31 @@ class NamedRemovalsTest {
     order(0, "payout --resume " + saved);
 
     assertThat(resumed).containsExactly("first", "repeat at 7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRequestOfStoppedPayoutsKeepsNoLaterOneBack(boolean byBank) throws IOException {
+    for (int i = 0; i < 2001; i++) {
+      list((i / 1000 == 1 ? "stopped-" : "wage-") + i, "ANNA1", 100, 10, WaitReason.OVER_LIMIT);
+    }
+    Path saved = dir.resolve("waiting.jsonl");
+    Files.write(
+        saved,
+        waiting.stream()
+            .map(each -> "{\"id\":\"%s\",\"outcome_at_ms\":10}".formatted(each.id()))
+            .toList());
+
+    String said =
+        order(1, byBank ? RESUME + confirmationIn(order(1, RESUME)) : "payout --resume " + saved);
+
+    assertThat(resumed).hasSize(1001).endsWith("wage-2000 at 10");
+    assertThat(said).contains(byBank ? "\"resumed\":1001" : "1001 were resumed");
+  }
+
+  private static boolean namesOnlyStopped(JsonValue order) {
+    return order.has("ids")
+        && order.list("ids", JsonValue::text).stream().allMatch(id -> id.startsWith("stopped-"));
   }
 
   @Test

@@ -23,8 +23,8 @@ import org.tallyway.sandbox.cluster.Shell;
 import org.tallyway.sandbox.cluster.Throwaway;
 
 /**
- * Follows docs/operating/install.md from releases 0.4.0 and 0.5.0, and on to a pretend next one, while an
- * engine keeps paying.
+ * Follows docs/operating/install.md from releases 0.4.0 and 0.5.0, and on to a pretend next one,
+ * while an engine keeps paying.
  */
 @SuppressWarnings("NullAway.Init")
 @Tag("long")
@@ -161,7 +161,8 @@ class UpgradeTest {
       assertThat(others).allMatch(node -> activeVersion(node) < version);
       order(told, version, true);
       crashInto(later, told);
-      Web.until("a gateway learns of it", () -> activeVersion(cluster.node("gateway-0")) == version);
+      Web.until(
+          "a gateway learns of it", () -> activeVersion(cluster.node("gateway-0")) == version);
       Shell.Running finishing = later.start(List.of("upgrade", "finish"));
       Path kept = dataOf(cluster.node("log-0-0")).resolve("peer-version-" + version);
       Web.until("the log's first disk is kept", () -> Files.exists(kept));

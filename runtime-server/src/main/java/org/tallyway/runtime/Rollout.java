@@ -30,7 +30,8 @@ import org.tallyway.runtime.json.JsonValue;
  * Takes a log node, a ledger node or a gateway through the end of an upgrade. First its disk is
  * <b>kept</b> for this program, which ends the way back. Once every replica's is, the upgrade is
  * <b>finished</b>, and the node uses its newest version. It learns that from the command, or from
- * any replica of its side. A new deployment is finished from the start. See journal/rolling-upgrades.md.
+ * any replica of its side. A new deployment is finished from the start. See
+ * journal/rolling-upgrades.md.
  */
 final class Rollout {
   private static final System.Logger LOG = System.getLogger(Rollout.class.getName());

@@ -16,7 +16,6 @@ import org.tallyway.client.brakes.BatchSums;
 import org.tallyway.client.payout.PayoutQueries;
 import org.tallyway.client.payout.WaitingPayouts;
 import org.tallyway.protocol.decision.Decision;
-import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.text.Money;
 import org.tallyway.runtime.text.Terminal;
 import picocli.CommandLine.Option;
@@ -94,12 +93,17 @@ public final class BankResumption {
               : "what waits is " + seen.sums().words() + ", and not " + expected.words(),
           "Nothing was resumed. Run it without --count, --total and --listing to see it again.");
     }
-    long resumed = resume(log, seen);
+    var resumption = new Resumption(log);
+    seen.lines().stream()
+        .gather(Gatherers.windowFixed(IDS_AT_ONCE))
+        .map(WaitingPayouts::new)
+        .forEach(some -> resumption.send(some.ids(), some.seenAtMs()));
+    long resumed = resumption.resumed();
     printCounts(out, resumed, count - resumed);
     if (resumed < count) {
       err.println(
           (count - resumed)
-              + " still wait, or have changed. What is over a limit needs another caller than its sender.");
+              + " still wait, or have changed. A stop must be lifted first, and what is over a limit needs another caller than its sender.");
     }
     return resumed == count ? Exit.DONE : Exit.REFUSED;
   }
@@ -150,22 +154,6 @@ public final class BankResumption {
                         BigDecimal.valueOf(total.getValue(), Decision.decimalsOf(total.getKey()))
                             .toPlainString()))
         .collect(Collectors.joining());
-  }
-
-  private static long resume(PayoutQueries log, WaitingPayouts seen) {
-    long resumed = 0;
-    for (var lines : seen.lines().stream().gather(Gatherers.windowFixed(IDS_AT_ONCE)).toList()) {
-      var some = new WaitingPayouts(lines);
-      try {
-        resumed += log.resume(some.ids(), some.seenAtMs()).count();
-      } catch (Problem problem) {
-        // Other callers' payouts may follow a request that holds only this one's.
-        if (!problem.reason().equals(PayoutQueries.OWN_PAYOUT)) {
-          throw problem;
-        }
-      }
-    }
-    return resumed;
   }
 
   private static void printCounts(PrintWriter out, long resumed, long unchanged) {

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.brakes.BankResumption;
 import org.tallyway.cli.brakes.BatchCommand;
+import org.tallyway.cli.brakes.Resumption;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Network;
@@ -187,12 +188,7 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
               Duration.ofSeconds(unpaidForSeconds == null ? 0 : unpaidForSeconds),
               Optional.ofNullable(bank)));
     } catch (Problem problem) {
-      throw problem.reason().equals("own_payout")
-          ? new Failure(
-              Exit.REFUSED,
-              problem.detail().replaceFirst("\\.$", ""),
-              "Give that caller's --token-file.")
-          : Failure.of(problem);
+      throw Failure.of(problem);
     }
   }
 
@@ -250,15 +246,28 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
 
   private Exit resumeIds(PayoutQueries log) throws IOException {
     boolean all = true;
+    var resumption = new Resumption(log);
     for (List<ResumeFile.Line> lines : named()) {
       List<String> some = lines.stream().map(ResumeFile.Line::id).toList();
       Map<String, Long> seenAtMs = new HashMap<>();
       lines.forEach(
           line -> line.seenAtMs().ifPresent(ms -> seenAtMs.merge(line.id(), ms, Math::max)));
-      for (Resumed.Result result : log.resume(some, seenAtMs).results()) {
+      for (Resumed.Result result : resumption.send(some, seenAtMs)) {
         print(result::writeFields);
         all &= result.status() == Resumed.Status.RESUMED;
       }
+    }
+    if (resumption.refusal().isPresent()) {
+      if (resumption.resumed() > 0) {
+        err().println(resumption.resumed() + " were resumed. Those with no line above still wait.");
+      }
+      Problem refusal = resumption.refusal().get();
+      throw new Failure(
+          Exit.REFUSED,
+          refusal.detail().replaceFirst("\\.$", ""),
+          refusal.reason().equals(PayoutQueries.OWN_PAYOUT)
+              ? "Give that caller's --token-file."
+              : "`tallyway stop --list` shows the stops.");
     }
     return all ? Exit.DONE : Exit.REFUSED;
   }

@@ -153,7 +153,7 @@ public final class PayoutRoutes {
 
   private void resume(Exchange call) {
     JsonValue body =
-        Json.parse(call.body())
+        Json.parseKeyed(call.body())
             .only(Set.of("ids", PayoutQueries.SEEN, "bank", "over_limit", Act.REASON));
     if (body.has("bank") || body.has("over_limit")) {
       throw Problem.badRequest(

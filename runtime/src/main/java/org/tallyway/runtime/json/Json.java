@@ -37,9 +37,10 @@ public final class Json {
   private static final int MAX_NAME_BYTES = 1024;
 
   /** A stranger's item is kept small, so that a request cannot swell in memory. */
-  private static final Limits REQUEST = Limits.of(4096, 1 << 20);
+  private static final Limits REQUEST = Limits.of(4096, 1 << 20, true);
 
-  private static final Limits DOCUMENT = Limits.of(4 << 20, Integer.MAX_VALUE);
+  private static final Limits DOCUMENT = Limits.of(4 << 20, Integer.MAX_VALUE, true);
+  private static final Limits KEYED = Limits.of(4 << 20, Integer.MAX_VALUE, false);
   private static final JsonFactory FACTORY = DOCUMENT.parsers();
   private static final int UTF8_CHECK_CHARS = 1024;
 
@@ -52,9 +53,13 @@ public final class Json {
 
   private static final ThreadLocal<@Nullable ByteArrayOutputStream> SPARE = new ThreadLocal<>();
 
-  /** What one item may hold, and parsers that buffer no longer a token than that. */
-  record Limits(int values, int tokenBytes, JsonFactory parsers) {
-    static Limits of(int values, int tokenBytes) {
+  /**
+   * What one item may hold, and parsers that buffer no longer a token than that.
+   *
+   * @param sharesNames whether the parsers keep a table of field names, which is quicker for a few
+   */
+  record Limits(int values, int tokenBytes, boolean sharesNames, JsonFactory parsers) {
+    static Limits of(int values, int tokenBytes, boolean sharesNames) {
       var constraints =
           StreamReadConstraints.builder()
               .maxNestingDepth(MAX_DEPTH)
@@ -64,7 +69,9 @@ public final class Json {
       return new Limits(
           values,
           tokenBytes,
+          sharesNames,
           new JsonFactoryBuilder()
+              .configure(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES, sharesNames)
               .disable(JsonFactory.Feature.CHARSET_DETECTION)
               .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
               .streamReadConstraints(constraints.build())
@@ -209,6 +216,11 @@ public final class Json {
     return read(json, DOCUMENT, (_, values) -> values.item("the JSON")).sound();
   }
 
+  /** The same for a document whose field names are data, such as ids, so that there are many. */
+  public static JsonValue parseKeyed(byte[] json) {
+    return read(json, KEYED, (_, values) -> values.item("the JSON")).sound();
+  }
+
   /**
    * Reads one item that stands alone, such as a line of a file. The item may be flawed: see {@link
    * JsonValue#sound}.
@@ -284,7 +296,7 @@ public final class Json {
     } catch (JsonProcessingException malformed) {
       // The parser's own message quotes the input, which may hold an account.
       JsonLocation at = malformed.getLocation();
-      String where = at == null ? "" : " near byte " + at.getByteOffset();
+      String where = at == null || at.getByteOffset() < 0 ? "" : " near byte " + at.getByteOffset();
       throw new JsonException("This is not valid JSON" + where + ".");
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);

@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -18,8 +20,37 @@ import org.jspecify.annotations.Nullable;
 public final class JsonValue {
   private static final int MAX_QUOTED_CHARS = 40;
 
-  record Members(List<JsonValue> fields) {
+  static final class Members {
+    /** Up to here a search is quicker than an index, though reading is then quadratic. */
+    private static final int MOST_SEARCHED = 128;
+
+    private final List<JsonValue> fields = new ArrayList<>();
+    private @Nullable Map<String, JsonValue> index;
+
+    List<JsonValue> fields() {
+      return fields;
+    }
+
+    boolean isIndexed() {
+      return index != null;
+    }
+
+    void add(JsonValue field) {
+      fields.add(field);
+      if (index != null) {
+        index.put(field.name, field);
+      } else if (fields.size() > MOST_SEARCHED) {
+        index = new HashMap<>();
+        for (JsonValue each : fields) {
+          index.put(each.name, each);
+        }
+      }
+    }
+
     @Nullable JsonValue find(String name) {
+      if (index != null) {
+        return index.get(name);
+      }
       int hash = name.hashCode();
       for (int i = 0; i < fields.size(); i++) {
         JsonValue field = fields.get(i);
@@ -200,9 +231,9 @@ public final class JsonValue {
   /** Writes a value that was read. What no format has, such as a fraction, becomes null. */
   public static void write(JsonGenerator out, JsonValue value) throws IOException {
     switch (value.content) {
-      case Members(List<JsonValue> fields) -> {
+      case Members members -> {
         out.writeStartObject();
-        for (JsonValue field : fields) {
+        for (JsonValue field : members.fields()) {
           out.writeFieldName(field.name);
           write(out, field);
         }

@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
  * the parser reaches the value's end and its neighbours can still be read.
  */
 final class ValueReader {
-  /** Keeps the search for repeated names, which is quadratic, short. */
-  private static final int MAX_FIELDS = 128;
-
   /** The characters of Long.MIN_VALUE. Anything longer is not worth converting. */
   private static final int MAX_NUMBER_CHARS = 20;
 
@@ -37,7 +34,7 @@ final class ValueReader {
     this.in = in;
     this.json = json;
     this.limits = limits;
-    names = json.length > MAX_NAME_CHARS_IN_ALL ? new HashSet<>() : null;
+    names = limits.sharesNames() && json.length > MAX_NAME_CHARS_IN_ALL ? new HashSet<>() : null;
   }
 
   /** Reads the value at the current token, which messages will call by the given words. */
@@ -112,16 +109,18 @@ final class ValueReader {
   }
 
   private JsonValue.Members members() throws IOException {
-    var members = new JsonValue.Members(new ArrayList<>());
+    var members = new JsonValue.Members();
     for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
       count(name);
       in.nextToken();
-      if (valuesLeft <= 0 || members.fields().size() == MAX_FIELDS) {
+      if (valuesLeft <= 0) {
         skip("There are too many fields.");
       } else if (members.find(name) != null) {
         skip(JsonValue.quote(name) + " is given twice.");
       } else {
-        members.fields().add(new JsonValue(name, true, content(name), null));
+        members.add(new JsonValue(name, true, content(name), null));
+        // A place in the index takes as much memory as the value.
+        valuesLeft -= members.isIndexed() ? 1 : 0;
       }
     }
     return members;

@@ -55,6 +55,24 @@ class FieldNamesTest {
     assertThat(read).hasSize(10_000);
   }
 
+  /** Totals have a field for each currency, and a lane's terms one for each bank. */
+  @Test
+  void aLargeObjectIsReadWholeAndARepeatInItIsRefused() {
+    String fields =
+        IntStream.range(0, 1000)
+            .mapToObj(i -> "\"f" + i + "\":" + i)
+            .collect(Collectors.joining(","));
+
+    JsonValue read = Json.parse(("{" + fields + "}").getBytes(UTF_8));
+
+    assertThat(read.names()).hasSize(1000).allMatch(name -> name.equals("f" + read.number(name)));
+    for (String repeat : List.of("f0", "f128", "f999")) {
+      assertThatThrownBy(
+              () -> Json.parseKeyed(("{" + fields + ",\"" + repeat + "\":0}").getBytes(UTF_8)))
+          .hasMessageContaining("twice");
+    }
+  }
+
   private static long allocated() {
     return ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getCurrentThreadAllocatedBytes();
   }

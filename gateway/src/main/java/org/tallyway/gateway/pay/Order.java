@@ -8,6 +8,7 @@ import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.bank.BankDesk;
 import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.Standstills;
 import org.tallyway.runtime.flow.Urgency;
 
 /** One request's payments, from their admission until each has its result. Used on one loop. */

@@ -1,5 +1,6 @@
 package org.tallyway.gateway.pay;
 
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -9,11 +10,18 @@ import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.Presented;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.protocol.receipt.BatchFrame;
+import org.tallyway.runtime.Standstills;
 import org.tallyway.runtime.flow.Urgency;
 import org.tallyway.runtime.http.ResultSink;
 
 /** Takes clients' lists of receipts, and answers each receipt once. Used on one loop. */
 public final class Payments {
+  /**
+   * Payouts that lay in a socket for longer may have passed their age limit. With no other gateway
+   * running, the log could not have parked them.
+   */
+  private static final Duration STANDSTILL = Duration.ofSeconds(5);
+
   private final PaymentsUnderWay paymentsUnderWay;
   private final ReceiptCheckQueue receiptCheckQueue;
   private final Order.Parts parts;
@@ -22,7 +30,8 @@ public final class Payments {
     this.paymentsUnderWay = paymentsUnderWay;
     receiptCheckQueue = new ReceiptCheckQueue(world.loop(), paymentsUnderWay);
     var payer = new Payer(world, settler, sends);
-    parts = new Order.Parts(world, payer, paymentsUnderWay, new Standstills(world.loop()));
+    parts =
+        new Order.Parts(world, payer, paymentsUnderWay, new Standstills(world.loop(), STANDSTILL));
   }
 
   /** Pays each receipt at most once across all gateways. */

@@ -707,3 +707,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [wrong-clock-misdates-bank-file](wrong-clock-misdates-bank-file.md) | A gateway with a wrong clock asked a file bank to pay on another day |
 | [wrong-clock-misreads-retry-after](wrong-clock-misreads-retry-after.md) | A gateway with a wrong clock misread a `Retry-After` date |
 | [over-128-payouts-cannot-be-resumed](over-128-payouts-cannot-be-resumed.md) | Over 128 waiting payouts could not be resumed |
+| [engines-connections-halt-the-log](engines-connections-halt-the-log.md) | An engine's connections halted the log, and cost the bond |

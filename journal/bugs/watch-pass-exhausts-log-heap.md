@@ -10,4 +10,4 @@
 
 **Cost.** Gateways and watches now have a bound on their connections to one node: 3,072 at a heap of 768 MB.
 
-**Test.** `PublicSharesTest.aPassLiftsNoLimitOnAnswersThatAreLeftUnread`; `AnonymousConnectionsTest.aNodeWithAPassEndsItsOwnConnectionsAndNobodyElses`.
+**Test.** `PublicSharesTest.aPassLiftsNoLimitOnAnswersThatAreLeftUnread`; `ConnectionPlacesTest.aNodeWithAPassEndsItsOwnConnectionsAndNobodyElses`.

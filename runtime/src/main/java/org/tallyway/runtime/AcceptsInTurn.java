@@ -10,7 +10,7 @@ import io.netty.util.UncheckedBooleanSupplier;
  * never catches up.
  */
 final class AcceptsInTurn extends DefaultMaxMessagesRecvByteBufAllocator {
-  /** Few enough for the descriptors that {@link AnonymousConnections} leaves spare. */
+  /** Few enough for the descriptors that {@link ConnectionPlaces} leaves spare. */
   private static final int MOST = 128;
 
   @Override

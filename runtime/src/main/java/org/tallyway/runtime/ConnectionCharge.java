@@ -46,7 +46,7 @@ public final class ConnectionCharge {
   public void end() {
     holding.release();
     if (connection.isOpen()) {
-      AnonymousConnections.cut(connection);
+      ConnectionPlaces.cut(connection);
     }
     long held = charged.getAndSet(0);
     if (held > 0) {

@@ -1,5 +1,6 @@
 package org.tallyway.runtime;
 
+import java.util.function.LongSupplier;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -26,9 +27,20 @@ public final class EventLoops implements AutoCloseable {
 
   private final boolean epoll = Epoll.isAvailable();
   private final List<EventLoopGroup> started = new CopyOnWriteArrayList<>();
-  private @Nullable AnonymousConnections anonymousConnections;
+  private final LongSupplier descriptors;
+  private @Nullable ConnectionPlaces connectionPlaces;
 
   public EventLoops() {
+    this(ConnectionPlaces::descriptorsOfThisProcess);
+  }
+
+  /** Loops whose ports act as if the process could open only so many files. */
+  public EventLoops(long descriptors) {
+    this(() -> descriptors);
+  }
+
+  private EventLoops(LongSupplier descriptors) {
+    this.descriptors = descriptors;
     // Sampling for leaks takes stack traces on the hot path.
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
   }
@@ -55,12 +67,12 @@ public final class EventLoops implements AutoCloseable {
     return epoll ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
-  /** Strangers are counted from the first port on, since most programs open none. */
+  /** Connections are counted from the first port on, since most programs open none. */
   synchronized ServerChannel newPort() {
-    if (anonymousConnections == null) {
-      anonymousConnections = new AnonymousConnections(AnonymousConnections.mostForThisProcess());
+    if (connectionPlaces == null) {
+      connectionPlaces = new ConnectionPlaces(descriptors.getAsLong());
     }
-    return anonymousConnections.open(
+    return connectionPlaces.open(
         () -> epoll ? new EpollServerSocketChannel() : new NioServerSocketChannel());
   }
 

@@ -7,7 +7,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Optional;
-import org.tallyway.runtime.AnonymousConnections;
+import org.tallyway.runtime.ConnectionPlaces;
 import org.tallyway.runtime.ConnectionCharge;
 import org.tallyway.runtime.EventLoop;
 import org.tallyway.runtime.Loop;
@@ -32,6 +32,7 @@ abstract sealed class Connection permits SerialConnection, MultiplexedConnection
   private boolean stranger = true;
 
   private boolean flushQueued;
+  private long refusalsSeen;
 
   Connection(Channel channel, ServerLoop server) {
     this.channel = channel;
@@ -39,7 +40,8 @@ abstract sealed class Connection permits SerialConnection, MultiplexedConnection
     serverLimits = server.limits;
     peer = ((InetSocketAddress) channel.remoteAddress()).getAddress();
     unpaid = serverLimits.chargeConnection(peer, channel);
-    AnonymousConnections.takenUp(channel);
+    ConnectionPlaces.takenUp(channel);
+    refusalsSeen = ConnectionPlaces.refusals(channel);
     // One read brings 200 payouts, and the usual 16 would keep the loop from answering for so long
     // that clients would take the node for dead. What is not read waits in the sender's buffers.
     channel
@@ -66,6 +68,9 @@ abstract sealed class Connection permits SerialConnection, MultiplexedConnection
   /** Lifts the limits on strangers. */
   void recognised() {}
 
+  /** It has been refused a place, so its caller should not keep it. */
+  void closeAfterAnswer() {}
+
   final InetAddress peer() {
     return peer;
   }
@@ -85,24 +90,38 @@ abstract sealed class Connection permits SerialConnection, MultiplexedConnection
   }
 
   final boolean isCut() {
-    return AnonymousConnections.isCut(channel);
+    return ConnectionPlaces.isCut(channel);
   }
 
   /** This node's pass came over it. */
   final void countAgainst(Requester node) {
     if (stranger) {
-      AnonymousConnections.countAgainst(node, channel);
+      ConnectionPlaces.countAgainst(node, channel);
     }
   }
 
-  /** A token came over it, so the limits on strangers' connections no longer apply. */
-  final void recognise() {
+  /**
+   * A token came over it, so the limits on strangers' connections no longer apply. It throws if
+   * token holders have no place left for it.
+   */
+  final void recognise(Caller caller, RouteTable.Route route) {
     if (stranger && channel.isActive()) {
+      String use = String.join(" ", caller.name(), route.name(), hasWindow() ? "2" : "1");
+      if (!ConnectionPlaces.admitTokenHolder(use, channel)) {
+        closeAfterAnswer();
+        throw Problem.overloaded();
+      }
       stranger = false;
       chargeUnpaid(0);
-      AnonymousConnections.recognise(channel);
       recognised();
     }
+  }
+
+  /** Call once a second. Whether it has a token holder's place that another has lately wanted. */
+  final boolean isInTheWay() {
+    long before = refusalsSeen;
+    refusalsSeen = ConnectionPlaces.refusals(channel);
+    return !stranger && refusalsSeen > before;
   }
 
   /** A socket closes a moment before its requests hear of it, and then takes no option. */
@@ -140,6 +159,6 @@ abstract sealed class Connection permits SerialConnection, MultiplexedConnection
   }
 
   final void cut() {
-    AnonymousConnections.cut(channel);
+    ConnectionPlaces.cut(channel);
   }
 }

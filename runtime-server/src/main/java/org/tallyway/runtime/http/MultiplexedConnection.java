@@ -231,7 +231,8 @@ final class MultiplexedConnection extends Connection {
     }
     limitUnpaid();
     charge();
-    if (streams.numActiveStreams() == 0 && quiet.runsOut()) {
+    boolean inTheWay = isInTheWay();
+    if (streams.numActiveStreams() == 0 && (quiet.runsOut() || inTheWay)) {
       cut();
     }
     requests(Stream::runsOut).forEach(Stream::breakOff);

@@ -66,8 +66,16 @@ final class SerialConnection extends Connection {
 
   @Override
   void secondPassed() {
-    if (clock.runsOut()) {
+    boolean makesWay = isInTheWay() && current == null && pipelined.isEmpty();
+    if (clock.runsOut() || makesWay) {
       cut();
+    }
+  }
+
+  @Override
+  void closeAfterAnswer() {
+    if (current != null) {
+      current.keepAlive = false;
     }
   }
 

@@ -143,7 +143,7 @@ final class ServerExchange implements Exchange {
       default -> {
         requireToken(found);
         serverLimits.tokenHolderCalled();
-        connection.recognise();
+        connection.recognise(caller, found);
         yield serverLimits.chargeTokenHolder();
       }
     };

@@ -12,9 +12,6 @@ import org.tallyway.runtime.Loop;
 
 /** The connections that one loop has of a server. */
 final class ServerLoop {
-  /** Those without a token are bounded sooner, by {@code AnonymousConnections}. */
-  private static final int MAX_CONNECTIONS = 32_768;
-
   final Loop loop;
   final RouteTable routes;
   final ServerLimits limits;
@@ -57,9 +54,6 @@ final class ServerLoop {
   void add(Connection connection) {
     connections.add(connection);
     connection.channel.closeFuture().addListener(_ -> loop.execute(() -> remove(connection)));
-    if (connections.size() > MAX_CONNECTIONS) {
-      connection.cut();
-    }
   }
 
   private void remove(Connection connection) {

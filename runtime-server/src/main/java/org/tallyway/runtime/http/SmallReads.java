@@ -3,7 +3,7 @@ package org.tallyway.runtime.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import org.tallyway.runtime.AnonymousConnections;
+import org.tallyway.runtime.ConnectionPlaces;
 
 /**
  * Feeds HTTP/2's decoder a little at a time, until the connection shows a token. One read can open
@@ -15,8 +15,8 @@ final class SmallReads extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     var bytes = (ByteBuf) message;
-    while (bytes.isReadable() && !AnonymousConnections.isCut(context.channel())) {
-      if (context.channel().isOpen() && !AnonymousConnections.isCounted(context.channel())) {
+    while (bytes.isReadable() && !ConnectionPlaces.isCut(context.channel())) {
+      if (context.channel().isOpen() && !ConnectionPlaces.isCounted(context.channel())) {
         context.pipeline().remove(this);
         context.fireChannelRead(bytes);
         return;

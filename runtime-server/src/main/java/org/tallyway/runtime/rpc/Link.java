@@ -16,7 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
-import org.tallyway.runtime.AnonymousConnections;
+import org.tallyway.runtime.ConnectionPlaces;
 import org.tallyway.runtime.ConnectionCharge;
 import org.tallyway.runtime.EventLoop;
 import org.tallyway.runtime.Loop;
@@ -78,10 +78,10 @@ final class Link extends ByteToMessageDecoder {
   /** The peer has shown its certificate. Another party's node pays for what it makes this hold. */
   void recognise(Identity peer, boolean ownParty) {
     if (ownParty) {
-      AnonymousConnections.recognise(channel);
+      ConnectionPlaces.recognise(channel);
     } else {
       Requester node = Requester.of(peer);
-      AnonymousConnections.countAgainst(node, channel);
+      ConnectionPlaces.countAgainst(node, channel);
       charge = new ConnectionCharge(OTHER_PARTIES, node.name(), channel, _ -> waiting.clear());
     }
   }

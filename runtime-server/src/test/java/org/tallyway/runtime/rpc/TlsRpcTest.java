@@ -230,8 +230,8 @@ class TlsRpcTest {
   /** Release 0.4.0 hangs up on any version above 4, and earlier ones on that too. */
   @ParameterizedTest
   @CsvSource({
-    "gateway-0, ledger-0-a, 5",
-    "log-0-a, ledger-0-a, 5",
+    "gateway-0, ledger-0-a, 6",
+    "log-0-a, ledger-0-a, 6",
     "watch-0, ledger-0-a, 4",
     "board-1, board-0, 4",
     "log-0-a, board-0, 4",

@@ -31,7 +31,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.tallyway.runtime.AnonymousConnections;
+import org.tallyway.runtime.ConnectionPlaces;
 import org.tallyway.runtime.EventLoop;
 import org.tallyway.runtime.Loop;
 
@@ -175,7 +175,7 @@ final class StreamConnection {
   }
 
   void close() {
-    AnonymousConnections.cut(channel);
+    ConnectionPlaces.cut(channel);
   }
 
   private ChannelPromise failing(Call call) {

@@ -1,5 +1,6 @@
 package org.tallyway.runtime;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -16,13 +17,15 @@ import org.tallyway.runtime.flow.Shares;
 import org.tallyway.runtime.http.Requester;
 
 /**
- * The connections to a process's ports that have shown no token, pass or certificate. They count
- * from the moment they are accepted, before any handshake. Once there are too many, each new one
- * ends the oldest of the address that has most. So strangers never use up the file descriptors, and
- * never keep anyone from connecting. Connections with a pass, or with another party's certificate,
- * have places of their own under the same rule.
+ * Bounds the connections to a process's ports, so that they never take the file descriptors that it
+ * needs for files and peers.
+ *
+ * <p>A connection counts as a stranger's from the moment it is accepted, before any handshake. Once
+ * there are too many, each new one ends the oldest of the address that has most, so strangers never
+ * keep anyone from connecting. Connections with a pass, or with another party's certificate, have
+ * places of their own under the same rule. So have token holders, of whom the heaviest is refused.
  */
-public final class AnonymousConnections {
+public final class ConnectionPlaces {
   private static final int MOST = 16_384;
 
   private static final int FEWEST = 512;
@@ -32,6 +35,13 @@ public final class AnonymousConnections {
    */
   private static final int HEAP_BYTES_EACH = 512 << 10;
 
+  /** A token holder's requests and answers are paid for apart. */
+  private static final int HEAP_BYTES_WITH_TOKEN = 32 << 10;
+
+  /** For files, and for connections that a node opens or that its party's nodes do. */
+  private static final int MOST_RESERVED = 32_768;
+
+  private static final AttributeKey<ConnectionPlaces> ALL = AttributeKey.valueOf("places");
   private static final AttributeKey<Shares.Holding> PLACE = AttributeKey.valueOf("stranger");
   private static final AttributeKey<Shares> PLACES_FOR_NODES = AttributeKey.valueOf("nodes");
 
@@ -41,21 +51,50 @@ public final class AnonymousConnections {
 
   private final Shares places;
   private final Shares placesForNodes;
+  private final Shares placesForTokens;
+  private final AtomicLong refusals = new AtomicLong();
 
-  AnonymousConnections(long most) {
-    places = new Shares(most, Duration.ZERO);
-    placesForNodes = new Shares(2 * most, Duration.ZERO);
+  /** With few descriptors, strangers get an eighth, and nodes and token holders a quarter each. */
+  ConnectionPlaces(long descriptors) {
+    long heap = Runtime.getRuntime().maxMemory();
+    long strangers = Math.min(descriptors / 8, Math.clamp(heap / HEAP_BYTES_EACH, FEWEST, MOST));
+    long reserved = Math.min(descriptors / 8 * 3, MOST_RESERVED);
+    places = new Shares(strangers, Duration.ZERO);
+    placesForNodes = new Shares(2 * strangers, Duration.ZERO);
+    placesForTokens =
+        new Shares(Math.min(descriptors - reserved - 3 * strangers, heap / HEAP_BYTES_WITH_TOKEN));
   }
 
-  /** So many that they and the nodes' leave this process a quarter of its file descriptors. */
-  static long mostForThisProcess() {
-    long descriptors =
-        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-            ? unix.getMaxFileDescriptorCount()
-            : Long.MAX_VALUE;
-    return Math.min(
-        descriptors / 4,
-        Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_EACH, FEWEST, MOST));
+  static long descriptorsOfThisProcess() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+        ? unix.getMaxFileDescriptorCount()
+        : Long.MAX_VALUE;
+  }
+
+  /**
+   * A token came over the connection. If the places are full, a heavier use loses its oldest.
+   *
+   * @param use names the caller and what it asks for, so that its payouts keep out no order
+   * @return false if it has no place, and stays a stranger's
+   */
+  public static boolean admitTokenHolder(String use, Channel connection) {
+    ConnectionPlaces all = connection.attr(ALL).get();
+    if (all != null) {
+      Shares.Holding place = all.placesForTokens.open(use, System::nanoTime, () -> cut(connection));
+      if (!place.resize(1)) {
+        all.refusals.incrementAndGet();
+        return false;
+      }
+      connection.closeFuture().addListener(_ -> place.release());
+    }
+    recognise(connection);
+    return true;
+  }
+
+  /** How often a token holder has found no place at the ports of this connection's process. */
+  public static long refusals(Channel connection) {
+    ConnectionPlaces all = connection.attr(ALL).get();
+    return all == null ? 0 : all.refusals.get();
   }
 
   /** The connection is a node's that need not be trusted. From now on it counts against that. */
@@ -67,7 +106,7 @@ public final class AnonymousConnections {
     }
   }
 
-  /** The connection is a token holder's or this party's own, and is never ended to make room. */
+  /** The connection gives up its place, and with no other is never ended to make room. */
   public static void recognise(Channel connection) {
     takenUp(connection);
     Shares.Holding place = connection.attr(PLACE).getAndSet(null);
@@ -111,6 +150,7 @@ public final class AnonymousConnections {
         connection.remoteAddress() instanceof InetSocketAddress remote
             ? Requester.at(remote.getAddress()).name()
             : "";
+    connection.attr(ALL).set(this);
     connection.attr(PLACES_FOR_NODES).set(placesForNodes);
     connection.closeFuture().addListener(_ -> recognise(connection));
     takePlace(places, caller, connection);

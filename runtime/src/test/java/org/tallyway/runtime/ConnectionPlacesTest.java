@@ -30,9 +30,9 @@ import org.tallyway.runtime.http.Requester;
 /** Only Linux answers at every loopback address. */
 @EnabledOnOs(OS.LINUX)
 @Timeout(60)
-class AnonymousConnectionsTest {
+class ConnectionPlacesTest {
   private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-  private final AnonymousConnections anonymousConnections = new AnonymousConnections(4);
+  private final ConnectionPlaces connectionPlaces = new ConnectionPlaces(4 * 8);
   private final BlockingQueue<Channel> accepted = new LinkedBlockingQueue<>();
   private final List<Socket> sockets = new ArrayList<>();
   private final Channel port =
@@ -40,7 +40,7 @@ class AnonymousConnectionsTest {
           .group(loop)
           .channelFactory(
               (ChannelFactory<ServerChannel>)
-                  () -> anonymousConnections.open(NioServerSocketChannel::new))
+                  () -> connectionPlaces.open(NioServerSocketChannel::new))
           .childHandler(
               new ChannelInitializer<>() {
                 @Override
@@ -63,7 +63,7 @@ class AnonymousConnectionsTest {
   @Test
   void silentConnectionsEndEachOtherAndNobodyElses() throws Exception {
     Channel gateway = connect("127.0.1.1");
-    AnonymousConnections.recognise(gateway);
+    ConnectionPlaces.recognise(gateway);
     Channel worker = connect("127.0.2.1");
     List<Channel> crowd = new ArrayList<>();
     for (int i = 0; i < 20; i++) {
@@ -79,11 +79,11 @@ class AnonymousConnectionsTest {
   @Test
   void aNodeWithAPassEndsItsOwnConnectionsAndNobodyElses() throws Exception {
     Channel gateway = connect("127.0.1.1");
-    AnonymousConnections.countAgainst(new Requester("payments/gateway", true), gateway);
+    ConnectionPlaces.countAgainst(new Requester("payments/gateway", true), gateway);
     List<Channel> watch = new ArrayList<>();
     for (int i = 0; i < 20; i++) {
       watch.add(connect("127.0.1.1"));
-      AnonymousConnections.countAgainst(new Requester("union/watch", true), watch.getLast());
+      ConnectionPlaces.countAgainst(new Requester("union/watch", true), watch.getLast());
     }
 
     for (Channel old : watch.subList(0, 13)) {

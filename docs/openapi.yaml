@@ -1357,6 +1357,8 @@ paths:
       tags: [board]
       summary: This node's signature on an amendment that the parties concerned have signed
       description: "`tallyway amend submit` gathers four. A node refuses with 400 one that does not fit its trust file, and never signs a seat over."
+      parameters:
+        - {name: Tallyway-Countersignatures, in: header, schema: {type: string}, description: "The `countersignatures` of the amendment's file, joined by commas"}
       requestBody:
         required: true
         content:

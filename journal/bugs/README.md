@@ -708,3 +708,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [wrong-clock-misreads-retry-after](wrong-clock-misreads-retry-after.md) | A gateway with a wrong clock misread a `Retry-After` date |
 | [over-128-payouts-cannot-be-resumed](over-128-payouts-cannot-be-resumed.md) | Over 128 waiting payouts could not be resumed |
 | [engines-connections-halt-the-log](engines-connections-halt-the-log.md) | An engine's connections halted the log, and cost the bond |
+| [watch-pack-removes-the-gateways](watch-pack-removes-the-gateways.md) | A public watch's pack could sign its party's amendments |
+| [retired-gateway-token-still-opens-the-log](retired-gateway-token-still-opens-the-log.md) | The log took a retired gateways' token for good |
+| [nginx-error-log-holds-accounts](nginx-error-log-holds-accounts.md) | The shipped nginx file logged accounts and workers' links |
+| [old-packs-keep-the-admin-token](old-packs-keep-the-admin-token.md) | An admin token from old packs could stay in use for ever |

@@ -10,6 +10,8 @@ import org.tallyway.protocol.amendment.Change;
 import org.tallyway.protocol.amendment.Seats;
 import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.runtime.config.Countersigned;
 import org.tallyway.runtime.config.KeyFiles;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.PartyDirectory;
@@ -26,35 +28,40 @@ public final class Signing {
    *
    * @param directory one party's, or a sandbox deployment's, which holds every party's
    */
-  public static SignedAmendment sign(SignedAmendment amendment, Trust trust, Path directory) {
-    Vetting.checkContent(trust, amendment);
-    SignedAmendment signed = amendment;
+  public static Countersigned sign(Countersigned amendment, Trust trust, Path directory) {
+    Vetting.checkContent(trust, amendment.signed());
+    Countersigned signed = amendment;
     for (PartyDirectory files : PartyDirectory.all(directory)) {
       signed =
-          amendment.change() instanceof Change.ReplaceParty
-              ? withSeat(signed, trust, files)
+          amendment.signed().change() instanceof Change.ReplaceParty
+              ? signed.with(withSeat(signed.signed(), trust, files))
               : withAccount(signed, trust, files);
     }
     return signed;
   }
 
   /** The parties whose signatures it has. */
-  public static List<String> signers(SignedAmendment amendment, Trust trust) {
-    if (amendment.change() instanceof Change.ReplaceParty) {
+  public static List<String> signers(Countersigned amendment, Trust trust) {
+    SignedAmendment signed = amendment.signed();
+    if (signed.change() instanceof Change.ReplaceParty) {
       List<Node> board = trust.nodes(Role.BOARD);
-      return amendment.seats().stream().map(each -> board.get(each.party()).party()).toList();
+      return signed.seats().stream().map(each -> board.get(each.party()).party()).toList();
     }
-    return amendment.approvals().stream().map(Approval::account).toList();
+    return signed.approvals().stream()
+        .map(Approval::account)
+        .filter(party -> amendment.isApprovedBy(party, trust))
+        .toList();
   }
 
   /** Whose signatures it still needs, in words; empty if it has them all. */
-  public static Optional<String> lacking(SignedAmendment amendment, Trust trust) {
-    if (amendment.change() instanceof Change.ReplaceParty) {
-      int more = Seats.TO_REPLACE - amendment.seats().size();
+  public static Optional<String> lacking(Countersigned amendment, Trust trust) {
+    SignedAmendment signed = amendment.signed();
+    if (signed.change() instanceof Change.ReplaceParty) {
+      int more = Seats.TO_REPLACE - signed.seats().size();
       return more > 0 ? Optional.of(more + " more of the board's parties") : Optional.empty();
     }
-    return Vetting.partiesConcerned(trust, amendment.amendment()).stream()
-        .filter(party -> !amendment.isApprovedBy(party))
+    return Vetting.partiesConcerned(trust, signed.amendment()).stream()
+        .filter(party -> !amendment.isApprovedBy(party, trust))
         .reduce((one, other) -> one + " and " + other);
   }
 
@@ -73,19 +80,27 @@ public final class Signing {
     return signed;
   }
 
-  private static SignedAmendment withAccount(
-      SignedAmendment amendment, Trust trust, PartyDirectory files) {
+  private static Countersigned withAccount(
+      Countersigned amendment, Trust trust, PartyDirectory files) {
     Path file = Files.exists(files.operatorKey()) ? files.operatorKey() : files.accountKey();
     if (!Files.exists(file)) {
       return amendment;
     }
     SigningKey key = KeyFiles.signingKey(file);
-    List<String> concerned = Vetting.partiesConcerned(trust, amendment.amendment());
-    return trust.genesis().accounts().stream()
-        .filter(
-            account -> account.key().equals(key.publicKey()) && concerned.contains(account.name()))
-        .findFirst()
-        .map(account -> amendment.approvedBy(account.name(), key, trust.genesis()))
-        .orElse(amendment);
+    List<String> concerned = Vetting.partiesConcerned(trust, amendment.signed().amendment());
+    Optional<String> party =
+        trust.genesis().accounts().stream()
+            .filter(account -> account.key().equals(key.publicKey()))
+            .map(Genesis.Account::name)
+            .filter(concerned::contains)
+            .findFirst();
+    if (party.isEmpty()) {
+      return amendment;
+    }
+    Countersigned approved =
+        amendment.with(amendment.signed().approvedBy(party.get(), key, trust.genesis()));
+    return approved.lacksCountersignatureOf(party.get(), trust)
+        ? approved.countersignedBy(Joining.authority(files), trust)
+        : approved;
   }
 }

@@ -15,12 +15,17 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.protocol.amendment.Change;
 import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.protocol.amendment.Seats;
 import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.config.Authority;
+import org.tallyway.runtime.config.ConfigException;
+import org.tallyway.runtime.config.Countersigned;
 import org.tallyway.runtime.config.Credentials;
 import org.tallyway.runtime.config.JsonFiles;
 import org.tallyway.runtime.config.KeyFiles;
@@ -121,13 +126,59 @@ class AmendingTest {
 
   @Test
   void theOperatorAloneCannotAddABank() {
-    SignedAmendment bare = Proposal.addBank(party("banks"), "bank-14").numbered(trust, 0);
-    SignedAmendment byOperator = Signing.sign(bare, trust, party("operator").root());
+    var bare = Countersigned.bare(Proposal.addBank(party("banks"), "bank-14").numbered(trust, 0));
+    Countersigned byOperator = Signing.sign(bare, trust, party("operator").root());
     assertThatThrownBy(() -> Vetting.checkApprovals(trust, byOperator))
         .hasMessage("payments has not signed it");
     assertThat(Signing.sign(byOperator, trust, party("union").root())).isEqualTo(byOperator);
     assertThat(Signing.lacking(Signing.sign(byOperator, trust, party("payments").root()), trust))
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"watch-0", "ledger-0-a"})
+  void aNodesPackCannotSignForItsParty(String node) throws IOException {
+    var pack = new PartyDirectory(directory.resolve("pack"));
+    Packing.pack(NodeConfig.load(party("payments"), node), pack, data -> data.resolve("none"));
+    Countersigned byOperator = signedBy("operator", retiring("bank-3"));
+    assertThatThrownBy(() -> Signing.sign(byOperator, trust, pack.root()))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("offline");
+
+    // As a program of the thief's own would sign.
+    SignedAmendment approved =
+        byOperator
+            .signed()
+            .approvedBy("payments", KeyFiles.signingKey(pack.accountKey()), trust.genesis());
+    var ofTheNode = new Authority(NodeConfig.load(pack, node).credentials());
+    for (Countersigned forged :
+        List.of(
+            Countersigned.bare(approved),
+            Countersigned.bare(approved).countersignedBy(ofTheNode, trust),
+            Countersigned.bare(approved).countersignedBy(Joining.authority(party("union")), trust),
+            signedBy("payments", retiring("bank-4")).with(approved))) {
+      assertThatThrownBy(() -> Vetting.checkApprovals(trust, forged))
+          .hasMessageContaining("payments has not signed it with its offline authority");
+      assertThat(Signing.lacking(forged, trust)).contains("payments");
+    }
+  }
+
+  @Test
+  void copiesThatWereSignedApartArePutTogetherWithTheirCountersignatures() {
+    List<Path> copies = List.of(directory.resolve("one.json"), directory.resolve("other.json"));
+    AmendmentFile.write(copies.getFirst(), signedBy("operator", retiring("bank-3")), trust);
+    AmendmentFile.write(copies.getLast(), signedBy("payments", retiring("bank-3")), trust);
+
+    assertThat(Signing.signers(AmendmentFile.read(copies, trust), trust))
+        .containsExactly("operator", "payments");
+  }
+
+  private Countersigned retiring(String bank) {
+    return Countersigned.bare(Proposal.of(new Change.RetireBank(bank)).numbered(trust, 0));
+  }
+
+  private Countersigned signedBy(String party, Countersigned amendment) {
+    return Signing.sign(amendment, trust, party(party).root());
   }
 
   @Test
@@ -423,7 +474,11 @@ class AmendingTest {
 
   private Enacted enacted(Proposal proposal) {
     return new Enacted(
-        bySeats(Signing.sign(proposal.numbered(trust, 0), trust, directory)), 9, List.of(0L));
+        bySeats(
+            Signing.sign(Countersigned.bare(proposal.numbered(trust, 0)), trust, directory)
+                .signed()),
+        9,
+        List.of(0L));
   }
 
   private SignedAmendment bySeats(SignedAmendment amendment) {

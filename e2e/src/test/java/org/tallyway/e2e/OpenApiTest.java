@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.tallyway.archive.counts.Loan;
 import org.tallyway.archive.counts.Page;
+import org.tallyway.client.amend.Endorsement;
 import org.tallyway.client.board.wire.BoardCall;
 import org.tallyway.client.board.wire.BoardCalls;
 import org.tallyway.ledgerapi.FrameAnswer;
@@ -74,8 +75,12 @@ class OpenApiTest {
         .run("amend", "propose", "retire-bank", "bank-13", "--out", "never-submitted.json")
         .expect(0);
     cluster.run("amend", "sign", "never-submitted.json").expect(0);
-    String amendment =
-        Json.parse(Files.readAllBytes(cluster.file("never-submitted.json"))).text("amendment");
+    JsonValue proposed = Json.parse(Files.readAllBytes(cluster.file("never-submitted.json")));
+    String amendment = proposed.text("amendment");
+    Map<String, String> headers =
+        Map.of(
+            Endorsement.COUNTERSIGNATURES,
+            String.join(",", proposed.list("countersignatures", JsonValue::text)));
     Map<String, byte[]> bodies =
         Map.of(
             "/v1/endorsements",
@@ -93,6 +98,16 @@ class OpenApiTest {
             "/board/v1/calls/{name}",
             status);
 
+    assertThat(
+            Web.post(
+                    cluster.url(Role.BOARD),
+                    Endorsement.PATH,
+                    "",
+                    "{\"amendment\": \"" + amendment + "\"}")
+                .body())
+        .as("an endorsement for what account keys alone have signed")
+        .contains("offline authority");
+
     for (Role role : Role.values()) {
       for (OpenApi.Operation operation : OpenApi.operations(role)) {
         if (operation.toString().matches("(POST|DELETE) /v1/(tokens|freeze|stops).*")) {
@@ -107,7 +122,7 @@ class OpenApiTest {
         Web.until(
             role + " answers " + operation,
             () -> {
-              Web.Reply reply = call(cluster, role, operation, path, body);
+              Web.Reply reply = call(cluster, role, operation, path, body, headers);
               if (operation.path().equals("/v1/objects")) {
                 return reply.status() == 404 && reply.json().text("reason").equals("no_copy");
               }
@@ -208,12 +223,27 @@ class OpenApiTest {
   /** Makes one call with the documented token, and checks the request and the reply. */
   static Web.Reply call(
       Cluster cluster, Role role, OpenApi.Operation operation, String path, byte[] body) {
+    return call(cluster, role, operation, path, body, Map.of());
+  }
+
+  private static Web.Reply call(
+      Cluster cluster,
+      Role role,
+      OpenApi.Operation operation,
+      String path,
+      byte[] body,
+      Map<String, String> headers) {
     LocalNode node = cluster.nodes(role).getFirst();
     operation.checkRequest(body);
     String scheme = path.equals(FrameAnswer.PATH) ? SameRelease.scheme() : "";
     Web.Reply reply =
         Web.call(
-            node.node().url(), operation.method(), path, scheme + operation.tokenOn(node), body);
+            node.node().url(),
+            operation.method(),
+            path,
+            scheme + operation.tokenOn(node),
+            body,
+            headers);
     operation.checkReply(reply);
     return reply;
   }

@@ -145,6 +145,24 @@ class ProxyTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aRequestThatFailsLeavesNoAccountOrLinkInTheProxysLog(Program program) throws Exception {
+    try (var proxy = start(program, Role.BOARD)) {
+      for (URI secret :
+          List.of(
+              proxy.forEngines().resolve("/v1/payouts?account=SECRET1"),
+              proxy.forWorkers().resolve("/%23SECRET1"))) {
+        assertThat(
+                outputOf(curl(List.of("-o", "/dev/null", "-w", "%{http_code}", secret.toString()))))
+            .isIn("502", "503");
+      }
+    }
+    assertThat(Frozen.find(folder, ".*\\.log"))
+        .singleElement()
+        .satisfies(log -> assertThat(log).content().doesNotContain("SECRET1"));
+  }
+
   /** The proxy believes the party of this role. It shows its callers a log node's certificate. */
   private ReverseProxy start(Program program, Role believed) throws Exception {
     LocalNode log = cluster.nodes(Role.LOG).getFirst();

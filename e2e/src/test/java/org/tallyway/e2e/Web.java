@@ -57,10 +57,21 @@ final class Web {
   }
 
   static Reply call(URI server, String method, String path, String token, byte[] body) {
-    return send(
+    return call(server, method, path, token, body, Map.of());
+  }
+
+  static Reply call(
+      URI server,
+      String method,
+      String path,
+      String token,
+      byte[] body,
+      Map<String, String> headers) {
+    HttpRequest.Builder request =
         HttpRequest.newBuilder(server.resolve(path))
-            .method(method, HttpRequest.BodyPublishers.ofByteArray(body)),
-        token);
+            .method(method, HttpRequest.BodyPublishers.ofByteArray(body));
+    headers.forEach(request::header);
+    return send(request, token);
   }
 
   /** Each series that a node reports, by its name and labels. */

@@ -23,6 +23,7 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.decision.BankKey;
@@ -330,8 +331,8 @@ public final class NodeContext implements AutoCloseable {
             access ->
                 switch (access) {
                   case PUBLIC, PROBE -> _ -> true;
-
-                  case GATEWAY -> acceptingOnceKnown(Token.GATEWAY);
+                  // Its owner retires the older lines, and cannot change this node's copy.
+                  case GATEWAY -> acceptingOnceKnown(Token.GATEWAY, all -> Tokens.of(all.newest()));
                   case INDEX -> acceptingOnceKnown(Token.INDEX);
                   case FETCH -> acceptingOnceKnown(Token.FETCH).or(acceptingAdmin());
                   case ADMIN -> acceptingAdmin();
@@ -429,9 +430,13 @@ public final class NodeContext implements AutoCloseable {
   }
 
   private Predicate<String> acceptingOnceKnown(Token token) {
+    return acceptingOnceKnown(token, all -> all);
+  }
+
+  private Predicate<String> acceptingOnceKnown(Token token, UnaryOperator<Tokens> counting) {
     Path file = config.files().token(token);
     Supplier<Optional<Tokens>> tokens =
-        follow(file, () -> Optional.of(file).filter(Files::exists).map(Tokens::read));
+        follow(file, () -> Optional.of(file).filter(Files::exists).map(Tokens::read).map(counting));
     return presented -> tokens.get().filter(known -> known.accepts(presented)).isPresent();
   }
 

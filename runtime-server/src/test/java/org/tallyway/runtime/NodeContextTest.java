@@ -217,6 +217,27 @@ class NodeContextTest {
         trust.keyCertificate());
   }
 
+  @Test
+  void aLogTakesOnlyTheNewestOfTheGatewaysTokens(@TempDir Path directory) {
+    try (var deployment = new TestDeployment(directory)) {
+      NodeConfig log = deployment.config("log-0-a");
+      Tokens before = log.tokens(Token.GATEWAY);
+      Tokens handedOver = before.withFresh();
+      handedOver.write(log.files().token(Token.GATEWAY));
+      NodeContext node = deployment.start("log-0-a");
+      node.serveHttp(
+          Token.LOG,
+          () -> new Health(true, true),
+          routes ->
+              routes.get(
+                  "/keys", Routes.Access.GATEWAY, call -> call.respond(Response.json(_ -> {}))));
+      HttpClient client = node.httpClient(node.loop());
+
+      assertThat(get(client, node, "/keys", handedOver.newest()).status()).isEqualTo(200);
+      assertThat(get(client, node, "/keys", before.newest()).status()).isEqualTo(401);
+    }
+  }
+
   private static Response get(HttpClient client, NodeContext node, String path, String token) {
     Request request = Request.get(node.config().self().url(), path, Duration.ofMinutes(1));
     return ((HttpResult.Answered) client.send(request.withToken(token)).join()).response();

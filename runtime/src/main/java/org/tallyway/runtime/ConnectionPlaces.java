@@ -1,6 +1,5 @@
 package org.tallyway.runtime;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
@@ -13,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.tallyway.runtime.flow.Shares;
 import org.tallyway.runtime.http.Requester;
 

@@ -12,6 +12,7 @@ import org.tallyway.protocol.amendment.Change;
 import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.protocol.board.PartySignature;
 import org.tallyway.protocol.crypto.SigningKey;
+import org.tallyway.runtime.config.Countersigned;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.config.Vetting;
 import org.tallyway.runtime.http.Exchange;
@@ -29,11 +30,14 @@ public record EndorsementRoute(Desk desk, Supplier<Trust> trust, SigningKey key)
   }
 
   private void handle(Exchange exchange) {
+    String countersignatures = exchange.header(Endorsement.COUNTERSIGNATURES);
     desk.take(
             Priority.bySize(exchange.body().length),
             Optional.of(exchange),
             exchange.body().length,
-            _ -> CompletableFuture.completedFuture(endorse(Endorsement.askedFor(exchange.body()))))
+            _ ->
+                CompletableFuture.completedFuture(
+                    endorse(Endorsement.askedFor(exchange.body(), countersignatures))))
         .whenComplete(
             (signature, failure) ->
                 exchange.respond(
@@ -42,12 +46,13 @@ public record EndorsementRoute(Desk desk, Supplier<Trust> trust, SigningKey key)
                         : Response.json(200, Endorsement.reply(signature))));
   }
 
-  private PartySignature endorse(SignedAmendment signed) {
+  private PartySignature endorse(Countersigned amendment) {
+    SignedAmendment signed = amendment.signed();
     Trust now = trust.get();
     require(
         !(signed.change() instanceof Change.ReplaceParty),
         "no node signs a seat over; five parties do, with `tallyway amend sign`");
-    Vetting.checkApprovals(now, signed);
+    Vetting.checkApprovals(now, amendment);
     Vetting.checkContent(now, signed);
     int seat =
         now.charter()

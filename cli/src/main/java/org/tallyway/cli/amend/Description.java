@@ -10,6 +10,7 @@ import org.tallyway.protocol.amendment.Enacted;
 import org.tallyway.protocol.amendment.Seats;
 import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.runtime.config.Countersigned;
 import org.tallyway.runtime.config.KnownBank;
 import org.tallyway.runtime.config.Listing;
 import org.tallyway.runtime.config.Node;
@@ -31,7 +32,8 @@ record Description(
     @Nullable Long height,
     @Nullable List<String> signedBy,
     @Nullable String needs) {
-  static Description ofProposed(SignedAmendment signed, Trust trust) {
+  static Description ofProposed(Countersigned amendment, Trust trust) {
+    SignedAmendment signed = amendment.signed();
     Listing listing = Listing.in(signed);
     long notBefore = signed.amendment().notBeforeHeight();
     return new Description(
@@ -41,8 +43,8 @@ record Description(
         listing.removed(),
         notBefore == 0 ? null : notBefore,
         null,
-        Signing.signers(signed, trust),
-        Signing.lacking(signed, trust).orElse(null));
+        Signing.signers(amendment, trust),
+        Signing.lacking(amendment, trust).orElse(null));
   }
 
   static Description of(Enacted enacted, Trust trust) {

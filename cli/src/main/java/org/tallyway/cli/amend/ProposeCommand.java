@@ -20,10 +20,10 @@ import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
 import org.tallyway.client.board.BoardClient;
 import org.tallyway.protocol.amendment.Change;
-import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.replication.GroupMarker;
+import org.tallyway.runtime.config.Countersigned;
 import org.tallyway.runtime.config.PartyDirectory;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
@@ -71,9 +71,9 @@ final class ProposeCommand extends Group {
 
     @Override
     protected final Exit run() {
-      SignedAmendment amendment;
+      Countersigned amendment;
       try {
-        amendment = proposal().numbered(target.trust(), notBeforeHeight);
+        amendment = Countersigned.bare(proposal().numbered(target.trust(), notBeforeHeight));
       } catch (InvalidException | IllegalArgumentException unfit) {
         throw new Failure(Exit.USAGE, String.valueOf(unfit.getMessage()), "Nothing was proposed.");
       }

@@ -10,6 +10,7 @@ import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
 import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.config.Countersigned;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.text.Terminal;
 import picocli.CommandLine.Command;
@@ -20,7 +21,7 @@ import picocli.CommandLine.Parameters;
     name = "sign",
     description = {
       "Check an amendment against your trust file, and add your party's signature to its file.",
-      "It needs no network. In a local cluster's directory it signs for every party concerned."
+      "It needs your offline keys, and no network. In a local cluster's directory it signs for every party concerned."
     },
     footer = "  tallyway amend sign amendment.json --dir party")
 final class SignCommand extends Subcommand {
@@ -34,8 +35,11 @@ final class SignCommand extends Subcommand {
   @Override
   protected Exit run() {
     Trust trust = target.trust();
-    SignedAmendment given = AmendmentFile.read(file, trust);
-    var bare = new SignedAmendment(given.amendment(), given.listing(), List.of(), List.of());
+    Countersigned given = AmendmentFile.read(file, trust);
+    var bare =
+        Countersigned.bare(
+            new SignedAmendment(
+                given.signed().amendment(), given.signed().listing(), List.of(), List.of()));
     try {
       if (Signing.sign(bare, trust, target.dir()).equals(bare)) {
         throw new Failure(
@@ -49,7 +53,7 @@ final class SignCommand extends Subcommand {
           "it was not signed: " + Terminal.printable(unfit.getMessage()),
           "If your trust file may be old, run `tallyway amend fetch` and try again.");
     }
-    SignedAmendment signed = Signing.sign(given, trust, target.dir());
+    Countersigned signed = Signing.sign(given, trust, target.dir());
     AmendmentFile.write(file, signed, trust);
     var description = Description.ofProposed(signed, trust);
     report(description, description.text());

@@ -13,8 +13,8 @@ import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
 import org.tallyway.client.amend.AmendmentSubmitter;
 import org.tallyway.protocol.amendment.Enacted;
-import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.runtime.EventLoops;
+import org.tallyway.runtime.config.Countersigned;
 import org.tallyway.runtime.text.Terminal;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,7 +47,7 @@ final class SubmitCommand extends Subcommand {
 
   @Override
   protected Exit run() throws InterruptedException {
-    SignedAmendment amendment = AmendmentFile.read(files, target.trust());
+    Countersigned amendment = AmendmentFile.read(files, target.trust());
     Optional<String> lacking = Signing.lacking(amendment, target.trust());
     if (lacking.isPresent()) {
       throw new Failure(

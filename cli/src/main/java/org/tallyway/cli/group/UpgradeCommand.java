@@ -14,6 +14,7 @@ import org.tallyway.cli.shell.Group;
 import org.tallyway.cli.shell.Network;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
+import org.tallyway.runtime.config.AdminTokens;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.HttpClient;
@@ -82,6 +83,12 @@ public final class UpgradeCommand extends Group {
               "have not finished",
               "The payment side must run `tallyway upgrade finish` first.");
         }
+        refuse(
+            names(
+                Readiness.ask(http, nodesOfPartiesOf(sides)),
+                its -> AdminTokens.isExposed(its.health().concerns())),
+            "still hold their party's admin token",
+            AdminTokens.REMEDY);
         for (Role side : sides) {
           finish(
               http,
@@ -98,6 +105,13 @@ public final class UpgradeCommand extends Group {
           "The upgrade of the %s is finished."
               .formatted(sides.stream().map(Role::label).collect(Collectors.joining(" and the "))));
       return Exit.DONE;
+    }
+
+    private List<Node> nodesOfPartiesOf(List<Role> sides) {
+      List<Node> nodes = target.trust().nodes();
+      List<String> parties =
+          nodes.stream().filter(node -> sides.contains(node.role())).map(Node::party).toList();
+      return nodes.stream().filter(node -> parties.contains(node.party())).toList();
     }
 
     /** A silent replica is passed over only if its group has voters, and it is none of them. */

@@ -22,6 +22,7 @@ import org.tallyway.protocol.board.PartySignature;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.config.Countersigned;
 import org.tallyway.runtime.config.Listing;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
@@ -30,7 +31,6 @@ import org.tallyway.runtime.config.Vetting;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Problem;
-import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.JsonException;
 
@@ -88,7 +88,7 @@ public final class AmendmentSubmitter {
   }
 
   /** Tries until the amendment is in force or cannot be, or else gives the last try's result. */
-  public Result submit(SignedAmendment amendment, Duration patience) throws InterruptedException {
+  public Result submit(Countersigned amendment, Duration patience) throws InterruptedException {
     long deadline = Patience.deadline(System.nanoTime(), patience);
     while (true) {
       Result result = attempt(amendment);
@@ -101,7 +101,8 @@ public final class AmendmentSubmitter {
     }
   }
 
-  private Result attempt(SignedAmendment amendment) throws InterruptedException {
+  private Result attempt(Countersigned given) throws InterruptedException {
+    SignedAmendment amendment = given.signed();
     boolean current = catchUp();
     Optional<Result> settled = settled(amendment);
     if (settled.isPresent()) {
@@ -123,7 +124,7 @@ public final class AmendmentSubmitter {
               : "the board is out of reach");
     }
     try {
-      Vetting.checkApprovals(trust(), amendment);
+      Vetting.checkApprovals(trust(), given);
       Vetting.checkContent(trust(), amendment);
     } catch (InvalidException unfit) {
       return new Result.Refused(unfit.getMessage());
@@ -132,14 +133,14 @@ public final class AmendmentSubmitter {
     if (!lacking.isEmpty()) {
       return new Result.NotReady(lacking);
     }
-    Result sent = send(amendment);
+    Result sent = send(given);
     catchUp();
     return settled(amendment).orElse(sent);
   }
 
-  private Result send(SignedAmendment amendment) {
-    SignedAmendment endorsed = amendment;
-    if (!(amendment.change() instanceof Change.ReplaceParty)) {
+  private Result send(Countersigned amendment) {
+    SignedAmendment endorsed = amendment.signed();
+    if (!(endorsed.change() instanceof Change.ReplaceParty)) {
       List<String> objections = new ArrayList<>();
       endorsed = endorse(amendment, objections);
       if (endorsed.seats().size() < Genesis.QUORUM) {
@@ -162,17 +163,14 @@ public final class AmendmentSubmitter {
     return new Result.Unknown("the board has not confirmed it");
   }
 
-  private SignedAmendment endorse(SignedAmendment amendment, List<String> objections) {
+  private SignedAmendment endorse(Countersigned amendment, List<String> objections) {
     Trust trust = trust();
-    byte[] request = Endorsement.request(amendment);
-    byte[] message = amendment.amendment().signedBytes(trust.genesis());
+    byte[] message = amendment.signed().amendment().signedBytes(trust.genesis());
     Map<Node, CompletableFuture<HttpResult>> asked = new LinkedHashMap<>();
     for (Node node : trust.nodes(Role.BOARD)) {
-      asked.put(
-          node,
-          http.send(Request.post(node.url(), Endorsement.PATH, request, ENDORSEMENT_TIMEOUT)));
+      asked.put(node, http.send(Endorsement.request(node.url(), amendment, ENDORSEMENT_TIMEOUT)));
     }
-    SignedAmendment endorsed = amendment;
+    SignedAmendment endorsed = amendment.signed();
     for (var each : asked.entrySet()) {
       try {
         if (!(each.getValue().join() instanceof HttpResult.Answered(Response reply))) {

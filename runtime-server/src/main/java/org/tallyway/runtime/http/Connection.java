@@ -7,8 +7,8 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Optional;
-import org.tallyway.runtime.ConnectionPlaces;
 import org.tallyway.runtime.ConnectionCharge;
+import org.tallyway.runtime.ConnectionPlaces;
 import org.tallyway.runtime.EventLoop;
 import org.tallyway.runtime.Loop;
 

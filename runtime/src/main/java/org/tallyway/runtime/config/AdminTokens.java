@@ -2,6 +2,7 @@ package org.tallyway.runtime.config;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -10,6 +11,12 @@ import java.util.Optional;
  * (journal/an-admin-token-for-each-role.md).
  */
 public final class AdminTokens {
+  public static final String REMEDY =
+      "In the party's directory, run `tallyway rotate token admin`, and then the same with --retire. Pack every node again, and delete that file from each machine.";
+
+  private static final String EXPOSED =
+      "Its machine holds keys/admin.token, which opens every node of its party.";
+
   private AdminTokens() {}
 
   /** Where a pack has them. */
@@ -37,9 +44,12 @@ public final class AdminTokens {
     boolean isPack =
         !Files.exists(node.files().card()) && node.trust().party(node.self().party()).isPresent();
     return isPack && Files.exists(node.files().token(Token.ADMIN))
-        ? Optional.of(
-            "Its machine holds keys/admin.token, which opens every node of its party. In the party's directory, run `tallyway rotate token admin`, "
-                + "and then the same with --retire. Pack every node again, and delete that file from each machine.")
+        ? Optional.of(EXPOSED + " " + REMEDY)
         : Optional.empty();
+  }
+
+  /** Whether a node's health has that concern. */
+  public static boolean isExposed(List<String> concerns) {
+    return concerns.stream().anyMatch(concern -> concern.startsWith(EXPOSED));
   }
 }

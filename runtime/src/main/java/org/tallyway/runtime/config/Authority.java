@@ -7,10 +7,12 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.SecureRandom;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.Date;
 import java.util.List;
 import java.util.stream.Stream;
@@ -47,6 +49,20 @@ public record Authority(Credentials credentials) {
 
   private static final int SERIAL_BITS = 127;
   private static final SecureRandom RANDOM = new SecureRandom();
+
+  static final String WORD_ALGORITHM = "SHA256withECDSA";
+
+  /** The party's own word, in base64, which {@link Party#hasSigned} checks. */
+  String sign(byte[] message) {
+    try {
+      var signer = Signature.getInstance(WORD_ALGORITHM);
+      signer.initSign(credentials.key());
+      signer.update(message);
+      return Base64.getEncoder().encodeToString(signer.sign());
+    } catch (GeneralSecurityException unusable) {
+      throw new IllegalStateException("cannot sign with the authority's key", unusable);
+    }
+  }
 
   public static Authority create(String party) {
     var subject = new X500Principal("CN=Tallyway authority,O=" + Names.require(party));

@@ -1,6 +1,9 @@
 package org.tallyway.runtime.config;
 
+import java.security.GeneralSecurityException;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
+import java.util.Base64;
 import java.util.List;
 
 /**
@@ -23,6 +26,18 @@ public record Party(String name, List<Role> roles, String authority) {
           "the authority of " + name,
           String.valueOf(damaged.getMessage()),
           "Get a fresh copy of the trust file, or of that party's card.");
+    }
+  }
+
+  /** Whether its authority made this signature, which is in base64. */
+  boolean hasSigned(byte[] message, String signature) {
+    try {
+      var verifier = Signature.getInstance(Authority.WORD_ALGORITHM);
+      verifier.initVerify(authorityCertificate().getPublicKey());
+      verifier.update(message);
+      return verifier.verify(Base64.getDecoder().decode(signature));
+    } catch (GeneralSecurityException | IllegalArgumentException forged) {
+      return false;
     }
   }
 }

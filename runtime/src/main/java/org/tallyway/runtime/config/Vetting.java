@@ -29,7 +29,7 @@ public final class Vetting {
 
   private Vetting() {}
 
-  /** The parties whose account keys must sign. For a seat there are none: five board keys do. */
+  /** The parties that must sign. For a seat there are none: five board keys do. */
   public static List<String> partiesConcerned(Trust trust, Amendment amendment) {
     Stream<String> principals =
         Stream.of(trust.genesis().operator().account(), trust.paymentSide());
@@ -45,15 +45,14 @@ public final class Vetting {
   }
 
   /** Refuses unless every party concerned has signed. */
-  public static void checkApprovals(Trust trust, SignedAmendment signed) {
-    for (String party : partiesConcerned(trust, signed.amendment())) {
+  public static void checkApprovals(Trust trust, Countersigned amendment) {
+    for (String party : partiesConcerned(trust, amendment.signed().amendment())) {
       require(
-          signed.approvals().stream()
-              .anyMatch(
-                  each ->
-                      each.account().equals(party)
-                          && each.verifies(signed.amendment(), trust.genesis())),
-          party + " has not signed it");
+          amendment.isApprovedBy(party, trust),
+          amendment.signed().isApprovedBy(party) && amendment.lacksCountersignatureOf(party, trust)
+              ? party
+                  + " has not signed it with its offline authority, as `tallyway amend sign` of this release does"
+              : party + " has not signed it");
     }
   }
 

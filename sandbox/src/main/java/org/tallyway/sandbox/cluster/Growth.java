@@ -17,10 +17,10 @@ import org.tallyway.ceremony.Signing;
 import org.tallyway.client.amend.AmendmentSubmitter;
 import org.tallyway.protocol.amendment.Change;
 import org.tallyway.protocol.amendment.ShardMap;
-import org.tallyway.protocol.amendment.SignedAmendment;
 import org.tallyway.replication.GroupMarker;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.ConfigException;
+import org.tallyway.runtime.config.Countersigned;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.PartyDirectory;
 import org.tallyway.runtime.config.Role;
@@ -139,9 +139,12 @@ public final class Growth {
     submitter.catchUp();
     List<String> obstacles = List.of();
     if (submitter.trust().charter().equals(before.charter())) {
-      SignedAmendment amendment =
-          Signing.sign(next(before).orElseThrow().numbered(before, 0), before, directory);
-      boolean waits = whole || shardsAreForming(amendment.change(), before, loop);
+      Countersigned amendment =
+          Signing.sign(
+              Countersigned.bare(next(before).orElseThrow().numbered(before, 0)),
+              before,
+              directory);
+      boolean waits = whole || shardsAreForming(amendment.signed().change(), before, loop);
       obstacles =
           switch (submitter.submit(amendment, waits ? patience : PATIENCE_WITH_OTHER_MACHINES)) {
             case AmendmentSubmitter.Result.InForce _ -> List.of();

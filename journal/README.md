@@ -8,6 +8,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 
 | Entry | Decision |
 | --- | --- |
+| [asking-the-ledger-after-a-short-round](asking-the-ledger-after-a-short-round.md) | Four replicas of five ask the ledger whether their disks lack a payment. |
 | [formats](formats.md) | One certificate proves everything, bodies are deterministic, and each value has one spelling. |
 | [attacks-on-the-rules](attacks-on-the-rules.md) | Each way to win that was tried as the operator or a crowd, and what stops it. |
 | [decoy-evidence](decoy-evidence.md) | A repeated offence is free only if it charges the same window, and a withdrawal outlasts a crowd. |

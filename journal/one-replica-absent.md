@@ -54,7 +54,7 @@ The first two versions of the search each missed one of these, so they had shown
 
 ## What remains
 
-- Two old disks among the four can lose a receipt, if the absent node was its only other holder. That node halts when it returns, and says that its history is another. The lane is not stopped.
+- Two old disks among the four can lose a receipt, if the absent node was its only other holder. The lane now [asks the ledger](asking-the-ledger-after-a-short-round.md), which knows of those that have reached a bank.
 - A group of which some replicas ran on, and which has lost its majority, still waits for every member.
 - The newest log must lead. If the replica that has it answers the roll call and is then slow to open its state, the others wait for it.
 

@@ -655,6 +655,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [two-banks-one-directory-wrong-payer](two-banks-one-directory-wrong-payer.md) | Transfers left from another bank's funding account |
 | [two-folders-pass-as-two-stores](two-folders-pass-as-two-stores.md) | Two folders of one bucket passed as two stores |
 | [two-histories-of-020](two-histories-of-020.md) | A replica could join its group with another history, if release 0.2.0 wrote both |
+| [two-old-disks-pay-twice](two-old-disks-pay-twice.md) | A lane went on from two old disks, and paid twice |
 | [two-payee-banks-share-an-account](two-payee-banks-share-an-account.md) | One account number at two payee banks counted as one account |
 | [two-rails-share-a-mark-pay-twice](two-rails-share-a-mark-pay-twice.md) | Two rails with one mark paid a receipt twice |
 | [two-shards-grant-one-slot](two-shards-grant-one-slot.md) | Two shards granted one slot |

@@ -24,6 +24,7 @@ import org.tallyway.ledgerapi.FactPage;
 import org.tallyway.ledgerapi.FrameAnswer;
 import org.tallyway.ledgerapi.FreezeOrder;
 import org.tallyway.ledgerapi.Freezes;
+import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.LedgerActs;
 import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.log.link.GatewayLink;
@@ -46,6 +47,7 @@ import org.tallyway.testkit.ScriptedHttp;
 /** One gateway and its ledger, whose banks a test can take down. */
 final class StandInGateway {
   private static final URI ADDRESS = URI.create("http://gateway");
+  private static final String HAND_OVERS = "/v1/banks/";
 
   final Set<Long> paidSlots = new HashSet<>();
   final Set<Long> parked = new HashSet<>();
@@ -136,6 +138,9 @@ final class StandInGateway {
   }
 
   private int statusOf(Request request) {
+    if (request.path().startsWith(HAND_OVERS)) {
+      return ledgerDown ? 503 : 200;
+    }
     return mayLackReturns && request.path().startsWith(ReturnState.PATH) ? 503 : 200;
   }
 
@@ -146,6 +151,16 @@ final class StandInGateway {
           .filter(key -> !reports.containsKey(key))
           .forEach(key -> facts.see(slotOf(key), PaymentReport.of(PaymentOutcome.PAID)));
       return facts.answer(request.path());
+    }
+    if (request.path().startsWith(HAND_OVERS)) {
+      long from = Long.parseLong(request.path().replaceFirst(".*slot=", ""));
+      List<HandOvers.Item> paid =
+          paidSlots.stream()
+              .filter(slot -> slot >= from && request.path().contains(Rig.BANK))
+              .sorted()
+              .map(slot -> new HandOvers.Item(slot, Optional.empty()))
+              .toList();
+      return Json.object(new HandOvers(paid, Decoder.MAX_NUMBER)::writeFields);
     }
     if (request.path().startsWith(LedgerActs.PATH)) {
       long after = LedgerActs.placeOf(0, LedgerActs.places(request.path().split("=", 2)[1]));

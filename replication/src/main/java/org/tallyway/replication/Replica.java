@@ -204,6 +204,27 @@ public interface Replica<R> extends AutoCloseable {
    */
   default void allowOneAbsent(boolean sameMachine, boolean pressed) {}
 
+  /** On the loop. */
+  default Absence absence() {
+    return Absence.NONE;
+  }
+
+  /**
+   * Keeps the group from going on without the absent voter, if this replica has the newest log of
+   * the rest. On the loop.
+   *
+   * @param why a sentence for the operator; empty to let it go on
+   */
+  default void holdForAbsent(Optional<String> why) {}
+
+  /**
+   * The commands in this replica's log that its machine has not applied as of this call, committed
+   * or not. Empty if the machine is not whole, or the log cannot be read. On the loop.
+   */
+  default CompletableFuture<Optional<List<byte[]>>> unapplied() {
+    return CompletableFuture.completedFuture(Optional.of(List.of()));
+  }
+
   /** Begins {@link #close} from any thread, and completes when it is done. */
   default CompletableFuture<Void> stop() {
     close();
@@ -213,6 +234,17 @@ public interface Replica<R> extends AutoCloseable {
   /** Hands over, persists and closes the machine, and stops. Blocks, so not on the loop. */
   @Override
   void close();
+
+  /** How this start of a replica stands to {@link #allowOneAbsent}. */
+  enum Absence {
+    NONE,
+
+    /** Its roll call lacks one voter, and could do without it. */
+    AWAITED,
+
+    /** It was admitted without that voter, so two old disks among the rest would go unseen. */
+    PASSED_OVER
+  }
 
   /**
    * What a leader knows of one member.

@@ -9,6 +9,7 @@ import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Network;
 import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.ledger.LedgerNode;
+import org.tallyway.replication.RestoreMarker;
 import org.tallyway.runtime.config.NodeConfig;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.sandbox.cluster.GroupState;
@@ -51,8 +52,8 @@ public final class RestoreCommand extends Subcommand {
     if (rollsLedgerBack) {
       requireNoGateway(config);
     }
-    backup.restore(
-        config, from, rollsLedgerBack ? List.of(LedgerNode.RESTORED_BY_FORCE) : List.of());
+    List<String> notes = config.role() == Role.LOG ? List.of(RestoreMarker.FILE) : List.of();
+    backup.restore(config, from, rollsLedgerBack ? List.of(LedgerNode.RESTORED_BY_FORCE) : notes);
     int files = backup.files().size();
     report(Map.of("files", files), "Restored " + files + " files. Start " + config.name() + ".");
     return Exit.DONE;

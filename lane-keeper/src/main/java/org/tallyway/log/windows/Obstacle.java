@@ -16,6 +16,10 @@ public enum Obstacle {
       Delay.NO_WINDOW,
       "Another copy of this lane has gone ahead on the board, so this one issues and seals nothing."
           + " Stop these nodes, and keep that copy running."),
+  UNSURE(
+      Delay.NO_WINDOW,
+      "The lane has started without one replica, and the ledger has not confirmed that the others"
+          + " lack no payment. The operator sees more in `tallyway status`."),
   SUSPENDED(Delay.SUSPENDED, "The operator is suspended until it posts a new bond."),
   DISK_LOW(Delay.DISK_LOW, "The log's disks are nearly full."),
   HEAP_LOW(

@@ -192,6 +192,11 @@ final class Peers {
                 .count());
   }
 
+  /** See {@link OldDiskCheck#doubt}. */
+  Optional<Long> unsureFrom() {
+    return reports().stream().flatMap(report -> report.unsureFrom().stream()).min(Long::compare);
+  }
+
   /** The seals that peers computed for a window, one for each peer that has reported one. */
   List<Seal> seals(long window) {
     return reports().stream()

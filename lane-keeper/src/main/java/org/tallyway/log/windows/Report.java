@@ -17,6 +17,7 @@ import org.tallyway.protocol.wire.Wire;
  * @param heritage what shows that it held the lane's tenure when its last process ended, or since
  * @param seals those that it has computed, from the window asked about
  * @param outlook its view of the board, if that was asked for
+ * @param unsureFrom see {@link OldDiskCheck#doubt}. Release 0.5.0 neither sends nor reads it.
  */
 record Report(
     Shortage shortage,
@@ -25,7 +26,8 @@ record Report(
     boolean hasWorked,
     Heritage heritage,
     List<Seal> seals,
-    Optional<NewestCertificate> outlook)
+    Optional<NewestCertificate> outlook,
+    Optional<Long> unsureFrom)
     implements Wire {
   /** The question that a report answers. */
   record Ask(long sealsFrom, boolean wantsOutlook) implements Wire {
@@ -47,7 +49,8 @@ record Report(
         in.bool(),
         Heritage.decode(in),
         in.list(LaneStatus.MAX_OPEN_WINDOWS, Seal::decode),
-        in.optional(NewestCertificate::decode));
+        in.optional(NewestCertificate::decode),
+        in.remaining() > 0 ? Optional.of(in.number()) : Optional.empty());
   }
 
   @Override
@@ -59,5 +62,6 @@ record Report(
         .put(heritage)
         .list(seals)
         .optional(outlook);
+    unsureFrom.ifPresent(out::number);
   }
 }

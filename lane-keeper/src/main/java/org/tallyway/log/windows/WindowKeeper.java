@@ -29,6 +29,7 @@ import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Level;
 import org.tallyway.replication.Outcome;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.rpc.RpcRequest;
 
@@ -92,6 +93,7 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
   private final RestoreGuard restores;
   private final Pledger pledger;
   private final Impairment impairment;
+  private final OldDiskCheck oldDisks;
   private volatile Loop.Timer reviews = () -> {};
   private boolean steering;
   private boolean askingAgain;
@@ -121,9 +123,20 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
     restores = new RestoreGuard(loop, tenureCheck, recovery);
     pledger = new Pledger(lane.number(), operator, loop, around.board());
     impairment = new Impairment(lane, loop, peers);
+    oldDisks = new OldDiskCheck(lane, loop);
     askedAtNanos = loop.nanoTime();
     saidReadyAtNanos = loop.nanoTime();
     windDownEndsAtNanos = loop.nanoTime();
+  }
+
+  /** Call it before {@link #start}. Without it, the ledger counts as silent. */
+  public void askLedgerThrough(Claims claims) {
+    oldDisks.askThrough(claims);
+  }
+
+  /** What a person must put right, unless the lane is {@link #superseded}. */
+  public List<String> concerns() {
+    return oldDisks.concern().stream().toList();
   }
 
   /** Begins the reviews, and the reports to peers. Any thread. */
@@ -153,7 +166,9 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
 
   /** What {@link Lane#isWhole} will say after the next review. */
   public boolean holdsWholeHistory() {
-    return !rivalled && lane.machine().filter(this::holdsWholeHistory).isPresent();
+    return !rivalled
+        && !oldDisks.isUnsure()
+        && lane.machine().filter(this::holdsWholeHistory).isPresent();
   }
 
   private boolean holdsWholeHistory(LaneMachine machine) {
@@ -211,10 +226,10 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
   public void review() {
     Optional<Status> status = outlook().map(NewestCertificate::status);
     status.ifPresent(tenureCheck::observe);
-    lane.replica()
-        .allowOneAbsent(
-            around.reboot().isSameMachine(),
-            status.filter(tenureCheck::isSealPressing).isPresent());
+    boolean pressed = status.filter(tenureCheck::isSealPressing).isPresent();
+    oldDisks.review(
+        pressed, oldDisks.isUnsure() && lane.machine().filter(recovery::isBehind).isPresent());
+    lane.replica().allowOneAbsent(around.reboot().isSameMachine(), pressed);
     lane.replica().setUnfit(unfitness());
     lane.machine().ifPresent(this::review);
     whole = holdsWholeHistory();
@@ -310,6 +325,7 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
   }
 
   private void heardFromPeer() {
+    peers.unsureFrom().ifPresent(oldDisks::share);
     if (lane.machine().filter(this::relay).isPresent() && !askingAgain) {
       askingAgain = true;
       loop.schedule(AGREEMENT_PAUSE, this::askAgain);
@@ -355,6 +371,7 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
     boolean ripe = current >= 0 && loop.nanoTime() - fillingSinceNanos >= WINDOW_NANOS;
     policy(schedule)
         .filter(policy -> !policy.behindBoard() && !waitsToBegin(policy.outlook().status()))
+        .filter(policy -> oldDisks.maySeal(tenureCheck.isSealPressing(policy.outlook().status())))
         .ifPresent(policy -> steer(machine, policy.steer(ripe), policy.outlook().status()));
   }
 
@@ -465,7 +482,8 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
                 hasWorked,
                 tenureCheck.heritage(),
                 seals,
-                outlook)
+                outlook,
+                oldDisks.doubt().filter(_ -> SameRelease.isFinished()))
             .toBytes());
   }
 
@@ -477,6 +495,9 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
   private Optional<Obstacle> trouble() {
     if (windingDown) {
       return Optional.of(Obstacle.STOPPING);
+    }
+    if (oldDisks.isUnsure()) {
+      return Optional.of(Obstacle.UNSURE);
     }
     return switch (peers.shortageOfQuorum(shortage())) {
       case NONE -> Optional.empty();

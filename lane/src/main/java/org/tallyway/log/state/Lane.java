@@ -243,6 +243,21 @@ public final class Lane {
     return Optional.ofNullable(newest).map(machine -> machine.store().archive());
   }
 
+  /**
+   * The first slot that this replica's log cannot have filled, even if all of it is committed.
+   * Empty if its files cannot tell. On the loop.
+   */
+  public CompletableFuture<Optional<Long>> slotAfterLog() {
+    LaneMachine machine = newest;
+    if (machine == null) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    long applied = machine.nextSlot();
+    return replica
+        .unapplied()
+        .thenApply(tail -> tail.map(commands -> SlotBound.after(applied, commands)));
+  }
+
   /** The terms of the machine that was opened last, even while the replica is not serving. */
   public Optional<Terms> newestTerms() {
     return Optional.ofNullable(newest).map(LaneMachine::terms);

@@ -33,6 +33,8 @@ import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonException;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.spend.OutcomeRule;
 
@@ -93,6 +95,20 @@ public final class Gateways {
       Optional<Wire> body,
       Function<Decoder, T> reader,
       Predicate<T> enough) {
+    return race(loop, path, body, bytes -> Decoder.parse(bytes, reader), enough);
+  }
+
+  /** The same for a GET in JSON, where any answer is enough. */
+  <T> CompletableFuture<Optional<T>> get(Loop loop, String path, Function<JsonValue, T> reader) {
+    return race(loop, path, Optional.empty(), bytes -> reader.apply(Json.parse(bytes)), _ -> true);
+  }
+
+  private <T> CompletableFuture<Optional<T>> race(
+      Loop loop,
+      String path,
+      Optional<Wire> body,
+      Function<byte[], T> reader,
+      Predicate<T> enough) {
     if (!areKnown()) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
@@ -101,7 +117,7 @@ public final class Gateways {
         new Race.Question<Optional<T>, T>() {
           @Override
           public void ask(int turn, Consumer<Optional<T>> done) {
-            call(loop, path, body, QUERY_PATIENCE, bytes -> Decoder.parse(bytes, reader), done);
+            call(loop, path, body, QUERY_PATIENCE, reader, done);
           }
 
           @Override
@@ -250,7 +266,7 @@ public final class Gateways {
       return result instanceof HttpResult.Answered(Response reply) && reply.status() == 200
           ? Optional.of(reader.apply(reply.body()))
           : Optional.empty();
-    } catch (InvalidException garbled) {
+    } catch (InvalidException | JsonException garbled) {
       return Optional.empty();
     }
   }

@@ -24,6 +24,7 @@ import org.tallyway.replication.copy.Repair;
 import org.tallyway.replication.copy.ReplicaSnapshot;
 import org.tallyway.replication.leader.Leadership;
 import org.tallyway.replication.log.GroupLog;
+import org.tallyway.replication.log.LogTail;
 import org.tallyway.replication.machine.Applier;
 import org.tallyway.replication.machine.StateDirectories;
 import org.tallyway.replication.model.Anchor;
@@ -342,6 +343,7 @@ public final class RaftReplica<R> implements Replica<R> {
     return restartRollCall
         .dispute()
         .or(restartRollCall::loss)
+        .or(restartRollCall::hold)
         .or(comparison::dispute)
         .or(placement::unfitness);
   }
@@ -354,6 +356,23 @@ public final class RaftReplica<R> implements Replica<R> {
   @Override
   public void allowOneAbsent(boolean sameMachine, boolean pressed) {
     restartRollCall.allowOneAbsent(sameMachine, pressed);
+  }
+
+  @Override
+  public Absence absence() {
+    return restartRollCall.absence();
+  }
+
+  @Override
+  public void holdForAbsent(Optional<String> why) {
+    restartRollCall.holdForAbsent(why);
+  }
+
+  @Override
+  public CompletableFuture<Optional<List<byte[]>>> unapplied() {
+    return opened && !stopped && applier.whole()
+        ? LogTail.commandsAfter(applier.applied(), log)
+        : CompletableFuture.completedFuture(Optional.empty());
   }
 
   @Override

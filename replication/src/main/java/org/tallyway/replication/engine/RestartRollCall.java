@@ -9,6 +9,8 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.tallyway.replication.Replica;
+import org.tallyway.replication.RestoreMarker;
 import org.tallyway.replication.log.GroupLog;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Entry;
@@ -16,6 +18,7 @@ import org.tallyway.replication.model.Payload;
 import org.tallyway.replication.model.Position;
 import org.tallyway.replication.restart.MarkPage;
 import org.tallyway.replication.restart.SafeRestart;
+import org.tallyway.replication.restart.ShortRound;
 import org.tallyway.replication.restart.Silences;
 import org.tallyway.replication.restart.Witness;
 import org.tallyway.replication.wire.Message;
@@ -37,6 +40,7 @@ final class RestartRollCall {
   private final Resumption resumption;
   private final RosterCheck rosterCheck;
   private final Claims claims;
+  private final RestoreMarker restored;
   private final Duration tick;
   private final Silences<String> silences = new Silences<>();
 
@@ -45,6 +49,7 @@ final class RestartRollCall {
 
   private final BooleanSupplier cold;
   private Message.Willing allowed = Message.Willing.NO;
+  private Optional<String> hold = Optional.empty();
   private int forcedTerm;
 
   /**
@@ -60,6 +65,7 @@ final class RestartRollCall {
     this.cold = cold;
     this.rosterCheck = rosterCheck;
     claims = new Claims(seat.dataDir(), world);
+    restored = new RestoreMarker(seat.dataDir(), world.keeper());
     this.seat = seat;
     this.log = log;
     this.outbox = outbox;
@@ -110,6 +116,9 @@ final class RestartRollCall {
 
   void tick() {
     resumption.tick();
+    if (rule.marked()) {
+      restored.clear();
+    }
     if (caughtUp()) {
       silences.reset();
       lastReports.clear();
@@ -126,6 +135,32 @@ final class RestartRollCall {
     rule.setPressed(pressed);
   }
 
+  Replica.Absence absence() {
+    if (rule.admittedByShortRound()) {
+      return Replica.Absence.PASSED_OVER;
+    }
+    return lacksOneVoter() ? Replica.Absence.AWAITED : Replica.Absence.NONE;
+  }
+
+  private boolean lacksOneVoter() {
+    if (admitted() || willing() == Message.Willing.NO) {
+      return false;
+    }
+    SortedSet<String> others = otherVoters();
+    return others.size() + 1 >= ShortRound.LEAST_VOTERS
+        && others.stream().filter(silences::isSlow).count() == 1;
+  }
+
+  void holdForAbsent(Optional<String> why) {
+    hold = why;
+    rule.setHeld(why.isPresent());
+  }
+
+  /** Why the role keeps the group waiting for its absent voter, if this node's word counts. */
+  Optional<String> hold() {
+    return hold.filter(_ -> lacksOneVoter() && ShortRound.isNewest(report(0), answers()));
+  }
+
   /** The term that this node should be in, at least, as it answers. */
   int termToAnswer(Message.RollCall call) {
     return willing() == Message.Willing.NO ? 0 : call.fence();
@@ -133,13 +168,17 @@ final class RestartRollCall {
 
   /**
    * A node that has served may have seen the group at work, and would vouch for copies of the
-   * others. One whose disk is known to be sound needs no other proof.
+   * others. One whose disk is known to be sound needs no other proof, and one whose disk is known
+   * to be old would leave no slack.
    */
   private Message.Willing willing() {
     if (allowed == Message.Willing.NO || log.blank() || !cold.getAsBoolean()) {
       return Message.Willing.NO;
     }
-    return rule.mayResume() || caughtUp() ? Message.Willing.AT_ONCE : allowed;
+    if (rule.mayResume() || caughtUp()) {
+      return Message.Willing.AT_ONCE;
+    }
+    return restored.isThere() ? Message.Willing.NO : allowed;
   }
 
   void answer(String from, Message.RollCall call) {
@@ -312,7 +351,7 @@ final class RestartRollCall {
       return seat.name()
           + " has no log, and waits for a leader to send one. Only init starts a new group.";
     }
-    Optional<String> obstacle = dispute().or(this::loss);
+    Optional<String> obstacle = dispute().or(this::loss).or(this::hold);
     if (obstacle.isPresent()) {
       return obstacle.get();
     }

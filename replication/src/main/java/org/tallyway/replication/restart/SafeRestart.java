@@ -52,7 +52,9 @@ public final class SafeRestart {
   private int spentTerm;
   private long admittedAt;
   private boolean pressed;
+  private boolean held;
   private boolean lastRoundWasShort;
+  private boolean admittedByShortRound;
   private int fence;
 
   /** A disk that ends before this may lack what another life confirmed, and gets no mark. */
@@ -100,6 +102,16 @@ public final class SafeRestart {
   /** Says whether waiting longer for an absent voter would do harm. */
   public void setPressed(boolean now) {
     pressed = now;
+  }
+
+  /** Says whether this node's log must not stand for an absent voter's. */
+  public void setHeld(boolean now) {
+    held = now;
+  }
+
+  /** Whether a roll call has admitted this node without one voter. */
+  public boolean admittedByShortRound() {
+    return admittedByShortRound;
   }
 
   /** Whether acknowledgements count. */
@@ -211,6 +223,10 @@ public final class SafeRestart {
     if (isShort && !ShortRound.suffices(answers.values(), roster.size() + 1, pressed)) {
       return false;
     }
+    // Only the newest log can lead, so the others need no hold.
+    if (isShort && held && ShortRound.isNewest(own, answers.values())) {
+      return false;
+    }
     lastRoundWasShort = isShort;
     if (isShort && fence == 0) {
       fence = term + ShortRound.TERMS_SKIPPED;
@@ -223,6 +239,7 @@ public final class SafeRestart {
     long index = Math.max(newest.index(), own.last().index());
     if (disputing.isEmpty() && fenced && boots.equals(earlierBoots)) {
       admit(term, newest, index, newest);
+      admittedByShortRound |= isShort;
     }
     claim = Optional.of(new Entry(index + 1, term, new Payload.Join(self, boot)));
     earlierBoots = boots;

@@ -13,8 +13,8 @@ import org.tallyway.replication.wire.Message.Willing;
  * <p>The absent voter may be running, with a vote or an acknowledgement that the old disk has
  * forgotten. So the others first move to a <em>fence</em>, a term far beyond any that it can have.
  */
-final class ShortRound {
-  private static final int LEAST_VOTERS = 5;
+public final class ShortRound {
+  public static final int LEAST_VOTERS = 5;
 
   /** A candidate gains a term only by a pre-vote of a majority, whose terms then mostly follow. */
   static final int TERMS_SKIPPED = 100;
@@ -40,5 +40,9 @@ final class ShortRound {
                         && one.rosterIndex() >= 0
                         && Set.copyOf(one.roster()).size() == voters
                         && newest.reaches(one.lostEnd()));
+  }
+
+  public static boolean isNewest(Report own, Collection<Report> answers) {
+    return answers.stream().map(Report::last).allMatch(own.last()::reaches);
   }
 }

@@ -2,14 +2,20 @@ package org.tallyway.replication.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.replication.Replica;
+import org.tallyway.replication.RestoreMarker;
 import org.tallyway.replication.rig.Life;
 import org.tallyway.replication.rig.Rig;
 
@@ -25,6 +31,7 @@ class ColdStartTest {
     A_SECOND_IS_ABSENT,
     ONE_HAS_AN_EMPTY_DISK,
     ONE_HAS_RUN_ON,
+    ONE_WAS_RESTORED,
     THE_ROLE_DOES_NOT_ALLOW_IT
   }
 
@@ -71,7 +78,7 @@ class ColdStartTest {
 
   @ParameterizedTest
   @EnumSource
-  void fourThatArePressedStillWait(Doubt doubt) {
+  void fourThatArePressedStillWait(Doubt doubt) throws IOException {
     rig.commit(5);
     rig.listed.stream()
         .filter(name -> doubt != Doubt.ONE_HAS_RUN_ON || !name.equals("n3"))
@@ -79,6 +86,8 @@ class ColdStartTest {
     List.of("n0", "n1", "n2").forEach(rig::start);
     if (doubt == Doubt.ONE_HAS_AN_EMPTY_DISK) {
       rig.wipe("n3");
+    } else if (doubt == Doubt.ONE_WAS_RESTORED) {
+      Files.createFile(rig.dataDir("n3").resolve(RestoreMarker.FILE));
     }
     if (doubt != Doubt.A_SECOND_IS_ABSENT && doubt != Doubt.ONE_HAS_RUN_ON) {
       rig.start("n3");
@@ -89,6 +98,51 @@ class ColdStartTest {
     rig.clock.runFor(Duration.ofSeconds(1));
 
     assertThat(electsWithin(LONG)).isFalse();
+  }
+
+  @Test
+  void aRestoredDiskCountsOnceItHasCaughtUp() throws IOException {
+    rig.kill("n3");
+    Path marker = Files.createFile(rig.dataDir("n3").resolve(RestoreMarker.FILE));
+    rig.start("n3");
+    rig.await("the marker goes", () -> !Files.exists(marker));
+    cutPower();
+    FOUR.forEach(name -> allow(rig.start(name), false, true));
+    assertThat(electsWithin(LONG)).isTrue();
+  }
+
+  /** The role holds each replica whose log, applied or not, lacks the last confirmed command. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void theNewestLogOfFourIsHeldUntilTheFifthBringsWhatTwoOldDisksLack(int oldDisks) {
+    rig.commit(3);
+    String absent = rig.awaitLeader().name;
+    List<String> rest = rig.followers();
+    List<Path> backups = rest.stream().limit(oldDisks).map(rig::backUp).toList();
+    rig.isolate(rest.get(2), rest.get(3));
+    cutPower();
+    rig.heal();
+    IntStream.range(0, oldDisks).forEach(i -> rig.restore(rest.get(i), backups.get(i)));
+    for (String name : rest) {
+      Life life = rig.start(name);
+      life.loop.execute(() -> life.replica.holdForAbsent(Optional.of("It asks.")));
+      allow(life, false, true);
+    }
+    assertThat(electsWithin(LONG)).isFalse();
+    for (String name : rest) {
+      Life life = rig.life(name);
+      int applied = life.tape().numbers().size();
+      int held = applied + rig.clock.await(life.replica.unapplied()).orElseThrow().size();
+      if (held == rig.confirmed.size()) {
+        assertThat(life.replica.absence()).isEqualTo(Replica.Absence.AWAITED);
+        life.replica.holdForAbsent(Optional.empty());
+      }
+    }
+    assertThat(electsWithin(LONG)).isEqualTo(oldDisks == 1);
+    rig.leaders()
+        .forEach(its -> assertThat(its.replica.absence()).isEqualTo(Replica.Absence.PASSED_OVER));
+    rig.start(absent);
+    rig.assertAllHoldEverything();
   }
 
   @Test

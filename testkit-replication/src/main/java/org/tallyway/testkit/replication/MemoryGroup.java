@@ -31,6 +31,7 @@ public final class MemoryGroup {
   private final Set<String> voters = new LinkedHashSet<>();
   private final Set<String> outsiders = new LinkedHashSet<>();
   private final Map<String, Optional<String>> unfit = new LinkedHashMap<>();
+  private final Map<String, Optional<String>> holds = new LinkedHashMap<>();
   private final Map<String, Long> notes = new LinkedHashMap<>();
   private volatile @Nullable String leader;
   private final List<Runnable> uncommitted = new ArrayList<>();
@@ -39,6 +40,7 @@ public final class MemoryGroup {
   private Duration distance = Duration.ZERO;
   private boolean refusing;
   private volatile boolean mayBeReplaced;
+  private Replica.Absence absence = Replica.Absence.NONE;
   private boolean flawsAllowed;
   private boolean flawed;
   private boolean refusalsAllowed;
@@ -89,6 +91,11 @@ public final class MemoryGroup {
     return unfit.getOrDefault(name, Optional.empty());
   }
 
+  /** The same for why it would wait for an absent voter. */
+  public Optional<String> hold(String name) {
+    return holds.getOrDefault(name, Optional.empty());
+  }
+
   /** Moves leadership to an open seat. Commands in flight are applied, but end as unknown. */
   public void elect(String name) {
     depose();
@@ -104,6 +111,11 @@ public final class MemoryGroup {
   /** As after a cold start, until the board has answered. */
   public void setMayBeReplaced(boolean now) {
     mayBeReplaced = now;
+  }
+
+  /** What the seats that are opened from now on say of their start. */
+  public void setAbsence(Replica.Absence next) {
+    absence = next;
   }
 
   /** What its seats say of their quorum. It delays nothing. */
@@ -166,6 +178,7 @@ public final class MemoryGroup {
     private final Listener listener;
     private final Map<Long, CompletableFuture<Outcome<R>>> waiting = new LinkedHashMap<>();
     private final long life = ++lives;
+    private final Absence start = absence;
     private StateMachine<R> machine;
     private @Nullable CompletableFuture<?> preparing;
     private long applied;
@@ -276,6 +289,16 @@ public final class MemoryGroup {
     @Override
     public boolean mayBeReplaced() {
       return mayBeReplaced;
+    }
+
+    @Override
+    public Absence absence() {
+      return start;
+    }
+
+    @Override
+    public void holdForAbsent(Optional<String> why) {
+      holds.put(name, why);
     }
 
     @Override

@@ -8,7 +8,6 @@ and the choice. An entry's figures compare options as the code then stood. The p
 
 | Entry | Decision |
 | --- | --- |
-| [asking-the-ledger-after-a-short-round](asking-the-ledger-after-a-short-round.md) | Four replicas of five ask the ledger whether their disks lack a payment. |
 | [formats](formats.md) | One certificate proves everything, bodies are deterministic, and each value has one spelling. |
 | [attacks-on-the-rules](attacks-on-the-rules.md) | Each way to win that was tried as the operator or a crowd, and what stops it. |
 | [decoy-evidence](decoy-evidence.md) | A repeated offence is free only if it charges the same window, and a withdrawal outlasts a crowd. |
@@ -149,6 +148,7 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [a-starved-leader](a-starved-leader.md) | What tells a sick machine from an overloaded lane. |
 | [a-takeover-traced](a-takeover-traced.md) | Where the seconds go after a frozen leader and a cut site. |
 | [a-warm-successor](a-warm-successor.md) | A follower practises on a real lane of its own. |
+| [asking-the-ledger-after-a-short-round](asking-the-ledger-after-a-short-round.md) | Four replicas of five ask the ledger whether their disks lack a payment. |
 | [one-replica-absent](one-replica-absent.md) | A lane of five goes on after a power cut though one replica stays down. |
 | [the-same-machine](the-same-machine.md) | A rebooted replica proves that it is the same machine, and skips the wait for a copy. |
 | [notes-beside-the-blocks](notes-beside-the-blocks.md) | Marks that wait for no block, and the two designs that paid twice in a model. |

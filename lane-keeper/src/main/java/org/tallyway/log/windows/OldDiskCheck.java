@@ -48,7 +48,7 @@ final class OldDiskCheck {
 
   private final Lane lane;
   private final Loop loop;
-  private Claims claims = _ -> completedFuture(Optional.empty());
+  private Claims claims = _ -> completedFuture(Optional.of(Claims.Word.NONE));
   private Stage stage = Stage.IDLE;
 
   /** The last answer in this stage. */

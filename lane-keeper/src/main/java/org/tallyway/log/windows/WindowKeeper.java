@@ -129,7 +129,7 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
     windDownEndsAtNanos = loop.nanoTime();
   }
 
-  /** Call it before {@link #start}. Without it, the ledger counts as silent. */
+  /** Call it before {@link #start}. */
   public void askLedgerThrough(Claims claims) {
     oldDisks.askThrough(claims);
   }

@@ -713,3 +713,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [retired-gateway-token-still-opens-the-log](retired-gateway-token-still-opens-the-log.md) | The log took a retired gateways' token for good |
 | [nginx-error-log-holds-accounts](nginx-error-log-holds-accounts.md) | The shipped nginx file logged accounts and workers' links |
 | [old-packs-keep-the-admin-token](old-packs-keep-the-admin-token.md) | An admin token from old packs could stay in use for ever |
+| [new-table-readers-skip-the-guards](new-table-readers-skip-the-guards.md) | A damaged list gave one worker another's link |
+| [link-to-an-impossible-account](link-to-an-impossible-account.md) | A link to an account that could not exist gave a complete statement |

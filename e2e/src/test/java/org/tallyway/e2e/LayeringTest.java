@@ -1,9 +1,13 @@
 package org.tallyway.e2e;
 
 import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameEndingWith;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -138,6 +142,18 @@ class LayeringTest {
         .should()
         .dependOnClassesThat(
             resideInAPackage(packages("runtime")).and(not(belongToAnyOf(Halt.class))))
+        .check(PRODUCT);
+  }
+
+  @Test
+  void noCommandReadsATableButThroughItsGuards() {
+    noClasses()
+        .that()
+        .resideInAPackage(packages("cli"))
+        .and()
+        .haveNameNotMatching(".*\\.JudgedTable")
+        .should()
+        .callMethodWhere(target(name("open")).and(target(owner(nameEndingWith(".CsvTable")))))
         .check(PRODUCT);
   }
 

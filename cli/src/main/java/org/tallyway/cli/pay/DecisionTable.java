@@ -1,5 +1,8 @@
 package org.tallyway.cli.pay;
 
+import static org.tallyway.cli.table.TableKind.ACCOUNT;
+import static org.tallyway.cli.table.TableKind.AMOUNT;
+import static org.tallyway.cli.table.TableKind.AMOUNT_MINOR;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.io.IOException;
@@ -8,12 +11,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.cli.table.JudgedTable;
+import org.tallyway.cli.table.TableKind;
+import org.tallyway.cli.table.TableOptions;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.csv.Amounts;
 import org.tallyway.csv.Cells;
@@ -28,13 +31,9 @@ import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.text.Terminal;
 
 /**
- * Decisions as a spreadsheet saves them. A copy of the file is read twice: first for what only the
- * whole of it shows, so that a broken structure or one of the {@link TableDoubts} issues nothing.
+ * Decisions as a spreadsheet saves them. A table that {@link JudgedTable} refuses issues nothing.
  */
 final class DecisionTable implements Rows<Decision>, AutoCloseable {
-  static final String AMOUNT = "amount";
-  static final String AMOUNT_MINOR = "amount_minor";
-  private static final String ACCOUNT = "account";
   private static final List<String> REQUIRED =
       List.of("id", "worker", "kind", "currency", "bank", ACCOUNT);
   private static final List<String> ADDRESS =
@@ -51,29 +50,54 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
       Stream.concat(
               Stream.of(AMOUNT, AMOUNT_MINOR, "reason", "payee_name", "ref"), DETAILS.stream())
           .toList();
-  private static final Map<String, String> BY_KEY =
-      Stream.concat(REQUIRED.stream(), OTHERS.stream())
-          .collect(Collectors.toMap(Columns::key, name -> name));
 
   /** A reason is only ever shown, so any word may be one. */
   private static final List<String> NAMES =
       Stream.concat(Stream.of("id", "worker", ACCOUNT, "payee_name", "ref"), DETAILS.stream())
           .toList();
 
-  private record Known(TableOptions.Given options) implements Columns {
-    @Override
-    public Optional<String> named(String heading) {
-      return Optional.ofNullable(BY_KEY.get(Columns.key(heading))).filter(_ -> !ignores(heading));
+  private static final class Known extends TableKind {
+    Known(TableOptions.Given options) {
+      super(options, Stream.concat(REQUIRED.stream(), OTHERS.stream()).toList());
     }
 
     @Override
-    public boolean ignores(String heading) {
-      return !options.ignored().isEmpty() && options.ignored().contains(Columns.key(heading));
+    protected String nothingDone() {
+      return "nothing was issued";
     }
 
     @Override
-    public boolean standsForNothing(String cell) {
-      return !options.nulls().isEmpty() && options.nulls().contains(cell.strip());
+    protected void checkHeader(CsvTable table) {
+      DecisionTable.checkHeader(table);
+    }
+
+    @Override
+    protected int fewestCells() {
+      return REQUIRED.size();
+    }
+
+    @Override
+    protected List<String> names() {
+      return NAMES;
+    }
+
+    @Override
+    protected boolean isItem(CsvTable row) {
+      return isDecision(row);
+    }
+
+    @Override
+    protected boolean isOtherHeader(CsvTable row) {
+      return !isCurrency(row.cell("currency"))
+          && (row.isHeader()
+              || (Columns.filled(row.cells()) > REQUIRED.size()
+                  && !holdsValues(List.of(), row.cells())
+                  && Stream.of(AMOUNT, AMOUNT_MINOR).map(row::cell).noneMatch(Amounts::isNumber)));
+    }
+
+    @Override
+    protected boolean isComplete(String column, String cell) {
+      return column.equals("kind") ? isKind(cell) : super.isComplete(column, cell);
     }
 
     @Override
@@ -90,32 +114,22 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
               && under(headings, cells, List.of(AMOUNT, AMOUNT_MINOR)).anyMatch(Amounts::isNumber));
     }
 
+    /** Whether cells have a kind, or an amount and a currency, in whatever places. */
     @Override
     public boolean holdsValues(List<String> headings, List<String> cells) {
-      return DecisionTable.holdsValues(cells);
+      return (cells.stream().anyMatch(cell -> isCurrency(cell))
+              && cells.stream().anyMatch(Amounts::isNumber))
+          || (cells.stream().anyMatch(DecisionTable::isKind)
+              && cells.stream().anyMatch(DecisionTable::hasDigit));
     }
   }
 
-  /** A spreadsheet keeps 15 digits of a number, and writes zeros for the rest. */
-  private static final Pattern ROUNDED = Pattern.compile("[1-9][0-9]{14}0+");
-
-  private static final Pattern TOO_LONG_FOR_A_NUMBER = Pattern.compile("[0-9]{15,}[1-9]0*");
-
-  /** After a space, quotation marks are read as text. */
-  private static final Pattern PADDED_QUOTES =
-      Pattern.compile("(?s)\\p{javaWhitespace}+\".*\"\\p{javaWhitespace}*");
-
-  private final Snapshot file;
-  private final Columns columns;
+  private final JudgedTable file;
   private final Amounts amounts;
   private final CsvTable table;
   private final boolean hasDetails;
   private final TwinLines twins = new TwinLines();
 
-  /** Whether some account, or some id, has digits that only a column of text keeps. */
-  private boolean accountsAreText;
-
-  private boolean idsAreText;
   private boolean hasFragileIds;
   private boolean hasNamedIds;
 
@@ -123,12 +137,10 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   record Id(long line, String text, String worker, String bank, String account) {}
 
   DecisionTable(Path path, TableOptions.Given options) throws IOException {
-    file = new Snapshot(path);
-    columns = new Known(options);
     amounts = new Amounts(options.mark());
+    file = new JudgedTable(path, new Known(options), this::survey);
     try {
-      judge(new TableDoubts(options, amounts));
-      table = open();
+      table = file.open();
     } catch (IOException | RuntimeException unusable) {
       file.close();
       throw unusable;
@@ -136,37 +148,15 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
     hasDetails = DETAILS.stream().anyMatch(table::has);
   }
 
-  private CsvTable open() throws IOException {
-    return CsvTable.open(file.open(), file.size(), columns);
-  }
-
-  private void judge(TableDoubts doubts) throws IOException {
-    try (CsvTable whole = open()) {
-      List<String> names = NAMES.stream().filter(whole::has).toList();
-      long lastLine = 0;
-      checkHeader(whole);
-      while (whole.advance()) {
-        whole.requireOneRow(REQUIRED.size() + 1);
-        refuseOtherHeader(whole);
-        accountsAreText |= TOO_LONG_FOR_A_NUMBER.matcher(whole.cell(ACCOUNT).strip()).matches();
-        idsAreText |= TOO_LONG_FOR_A_NUMBER.matcher(whole.cell("id").strip()).matches();
-        hasFragileIds = hasFragileIds || FragileIds.causeFor(whole.cell("id")).isPresent();
-        lastLine = whole.line();
-        if (isDecision(whole)) {
-          if (whole.isAligned()) {
-            doubts.requireMinorUnits(whole);
-            doubts.requireValues(whole, names);
-          }
-          hasNamedIds |= !whole.cell("ref").isBlank() || !whole.cell("replaces").isBlank();
-          twins.add(
-              whole.line(),
-              whole.cell("id").strip(),
-              whole.cell("worker").strip(),
-              Cells.word(whole.cell(ACCOUNT)));
-        }
-      }
-      file.requireAtRest();
-      doubts.requireEnd(whole, lastLine, columns.named(whole.headingAt(whole.width() - 1)));
+  private void survey(CsvTable row) {
+    hasFragileIds = hasFragileIds || FragileIds.causeFor(row.cell("id")).isPresent();
+    if (isDecision(row)) {
+      hasNamedIds |= !row.cell("ref").isBlank() || !row.cell("replaces").isBlank();
+      twins.add(
+          row.line(),
+          row.cell("id").strip(),
+          row.cell("worker").strip(),
+          Cells.word(row.cell(ACCOUNT)));
     }
   }
 
@@ -208,7 +198,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
 
   /** Whether an id is what a spreadsheet makes of a long number, and no other shows otherwise. */
   boolean mayBeRounded(String id) {
-    return !idsAreText && ROUNDED.matcher(id).matches();
+    return file.mayBeRounded("id", id);
   }
 
   /** Reads the file once more, and passes over totals and notes. Close the stream. */
@@ -236,7 +226,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
 
   /** Each item is the one table, at its next row. */
   private Stream<CsvTable> decisions() throws IOException {
-    CsvTable whole = open();
+    CsvTable whole = file.open();
     return Stream.generate(whole::advance)
         .takeWhile(more -> more)
         .map(_ -> whole)
@@ -276,43 +266,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
     }
   }
 
-  /** The rows below another header would be paid by the first one's columns and units. */
-  private static void refuseOtherHeader(CsvTable row) {
-    if (isOtherHeader(row)) {
-      throw new UnusableFileException(
-          "line " + row.line() + " looks like a second header, which differs from the first",
-          "Put each table in a file of its own.");
-    }
-    if (row.endsWithHeader(REQUIRED.size(), parts -> !holdsValues(parts))) {
-      throw new UnusableFileException(
-          "line " + row.line() + " seems to end with a second header",
-          "Put each table in a file of its own, or put quotation marks around a cell that holds the separator.");
-    }
-  }
-
-  private static boolean isOtherHeader(CsvTable row) {
-    if (isCurrency(row.cell("currency")) || row.repeatsHeader()) {
-      return false;
-    }
-    return row.isHeader()
-        || (Columns.filled(row.cells()) > REQUIRED.size()
-            && !holdsValues(row.cells())
-            && Stream.of(AMOUNT, AMOUNT_MINOR).map(row::cell).noneMatch(Amounts::isNumber));
-  }
-
-  static boolean isCurrency(String cell) {
-    return Cells.isCurrency(cell.toUpperCase(Locale.ROOT));
-  }
-
-  /** Whether cells have a kind, or an amount and a currency, in whatever places. */
-  private static boolean holdsValues(List<String> cells) {
-    return (cells.stream().anyMatch(DecisionTable::isCurrency)
-            && cells.stream().anyMatch(Amounts::isNumber))
-        || (cells.stream().anyMatch(DecisionTable::isKind)
-            && cells.stream().anyMatch(DecisionTable::hasDigit));
-  }
-
-  static boolean isKind(String cell) {
+  private static boolean isKind(String cell) {
     return Kind.ALL.stream().map(Kind::code).anyMatch(Columns.key(cell)::equals);
   }
 
@@ -338,7 +292,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
             amount(currency),
             currency,
             Cells.word(table.cell("bank")).toLowerCase(Locale.ROOT),
-            account(),
+            file.account(table),
             unlessEmpty(table.cell("reason")),
             unlessEmpty(text("payee_name")),
             unlessEmpty(name("ref")));
@@ -375,13 +329,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   }
 
   private String name(String column) {
-    String cell = table.cell(column);
-    if (PADDED_QUOTES.matcher(cell).matches()) {
-      throw new InvalidException(
-          column
-              + " has a space before its quotation marks, which makes them part of it; delete the space");
-    }
-    return Cells.name(column, cell);
+    return file.name(table, column);
   }
 
   private long amount(String currency) {
@@ -394,16 +342,6 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
         "amount and amount_minor disagree; keep the right one");
     require(amount > 0, "the amount must be above zero; to take money back, use the kind clawback");
     return amount;
-  }
-
-  private String account() {
-    String cell = table.cell(ACCOUNT).strip();
-    if (!accountsAreText && ROUNDED.matcher(cell).matches()) {
-      throw new InvalidException(
-          Cells.turnedIntoNumber(ACCOUNT, cell).getMessage()
-              + ", with a space among its digits if it is right");
-    }
-    return Cells.account(cell);
   }
 
   private static @Nullable String unlessEmpty(String cell) {

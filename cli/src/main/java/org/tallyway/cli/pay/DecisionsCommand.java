@@ -14,6 +14,7 @@ import org.tallyway.cli.shell.DecimalMarkOption;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.InputFile;
 import org.tallyway.cli.shell.Network;
+import org.tallyway.cli.table.TableOptions;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.TallywayClient;

@@ -41,7 +41,7 @@ public final class ImportCommand extends DecisionsCommand<PayoutResult> {
   @Override
   protected Exit run() throws IOException, InterruptedException {
     target.requireMirror(bank);
-    tableOptions.ignored.addAll(OUTCOME_COLUMNS);
+    tableOptions.ignore(OUTCOME_COLUMNS);
     Exit exit = sendFile();
     if (!check) {
       err().println("No money moved. Each outcome is the old system's word.");

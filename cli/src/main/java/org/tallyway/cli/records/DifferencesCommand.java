@@ -10,8 +10,8 @@ import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.InputFile;
 import org.tallyway.cli.shell.TextTable;
+import org.tallyway.cli.table.TableOptions;
 import org.tallyway.client.records.RecordQueries;
-import org.tallyway.csv.Amounts;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,6 +51,8 @@ public final class DifferencesCommand extends RecordsCommand {
 
   @Mixin private DecimalMarkOption decimalMark = new DecimalMarkOption();
 
+  @Mixin private TableOptions tableOptions = new TableOptions();
+
   @Override
   void ask(RecordQueries records) throws IOException {
     Instant start = time("--from", from);
@@ -61,7 +63,7 @@ public final class DifferencesCommand extends RecordsCommand {
     target.requireMirror(bank);
     List<OldPayouts.Row> old;
     try (var input = new InputFile(file)) {
-      old = OldPayouts.read(input.path(), new Amounts(decimalMark.given()));
+      old = OldPayouts.read(input.path(), tableOptions.with(decimalMark.given()));
     }
     var comparison = new Comparison(bank, end.toEpochMilli(), old);
     records

@@ -7,27 +7,23 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
+import org.tallyway.cli.table.JudgedTable;
+import org.tallyway.cli.table.TableKind;
+import org.tallyway.cli.table.TableOptions;
 import org.tallyway.csv.Amounts;
 import org.tallyway.csv.Cells;
 import org.tallyway.csv.Columns;
 import org.tallyway.csv.CsvTable;
 import org.tallyway.protocol.decision.Decision;
-import org.tallyway.protocol.wire.InvalidException;
 
 /** The old system's table of what it paid. Columns that are not compared are passed over. */
-final class OldPayouts implements Columns {
+final class OldPayouts extends TableKind {
   private static final List<String> REQUIRED = List.of("id", "currency", "account", "outcome");
   private static final List<String> OUTCOMES = List.of("paid", "rejected", "returned", "pending");
-  private static final Map<String, String> BY_KEY =
-      Stream.concat(REQUIRED.stream(), Stream.of("amount", "amount_minor", "returned_minor"))
-          .collect(Collectors.toMap(Columns::key, name -> name));
 
   /**
    * @param returnedMinor the part of a paid one that came back, if the table has that column
@@ -40,46 +36,35 @@ final class OldPayouts implements Columns {
       String outcome,
       OptionalLong returnedMinor) {}
 
-  private OldPayouts() {}
+  private OldPayouts(TableOptions.Given options) {
+    super(
+        options,
+        Stream.concat(REQUIRED.stream(), Stream.of(AMOUNT, AMOUNT_MINOR, "returned_minor"))
+            .toList());
+  }
 
   /** A row that cannot be read stops it all, since a list without it could show no difference. */
-  static List<Row> read(Path file, Amounts amounts) throws IOException {
+  static List<Row> read(Path file, TableOptions.Given options) throws IOException {
     List<Row> rows = new ArrayList<>();
-    try (CsvTable table = CsvTable.open(file, new OldPayouts())) {
-      if (!REQUIRED.stream().allMatch(table::has)
-          || !(table.has("amount") || table.has("amount_minor"))) {
-        throw new Failure(
-            Exit.USAGE,
-            "the header lacks a column",
-            "Give id, amount, currency, account and outcome.");
-      }
-      while (table.advance()) {
-        try {
-          rows.add(rowOf(table, amounts));
-        } catch (InvalidException unreadable) {
-          throw new Failure(
-              Exit.USAGE,
-              "line " + table.line() + ": " + unreadable.getMessage(),
-              "Nothing was compared.");
-        }
-      }
+    var amounts = new Amounts(options.mark());
+    try (var table = new JudgedTable(file, new OldPayouts(options))) {
+      table.readAll(row -> rows.add(rowOf(table, row, amounts)));
     }
     return rows;
   }
 
-  private static Row rowOf(CsvTable table, Amounts amounts) {
-    table.requireWhole();
+  private static Row rowOf(JudgedTable file, CsvTable table, Amounts amounts) {
     String currency = Cells.word(table.cell("currency")).toUpperCase(Locale.ROOT);
     String outcome = Columns.key(table.cell("outcome"));
     require(OUTCOMES.contains(outcome), "outcome must be paid, rejected, returned or pending");
     String part = table.cell("returned_minor");
     return new Row(
-        Decision.checkId(Cells.name("id", table.cell("id"))),
+        Decision.checkId(file.name(table, "id")),
         table.has("amount_minor")
             ? amounts.minor(table.cell("amount_minor"))
             : amounts.major(table.cell("amount"), currency),
         currency,
-        Cells.account(table.cell("account")),
+        file.account(table),
         outcome,
         table.has("returned_minor")
             ? OptionalLong.of(part.isBlank() ? 0 : amounts.minor(part))
@@ -87,8 +72,36 @@ final class OldPayouts implements Columns {
   }
 
   @Override
-  public Optional<String> named(String heading) {
-    return Optional.ofNullable(BY_KEY.get(Columns.key(heading)));
+  protected String nothingDone() {
+    return "nothing was compared";
+  }
+
+  @Override
+  protected void checkHeader(CsvTable table) {
+    if (!REQUIRED.stream().allMatch(table::has)
+        || !(table.has(AMOUNT) || table.has(AMOUNT_MINOR))) {
+      throw new Failure(
+          Exit.USAGE,
+          "the header lacks a column",
+          "Give id, amount, currency, account and outcome.");
+    }
+  }
+
+  @Override
+  protected int fewestCells() {
+    return REQUIRED.size();
+  }
+
+  @Override
+  protected List<String> names() {
+    return List.of("id", ACCOUNT);
+  }
+
+  @Override
+  protected boolean isComplete(String column, String cell) {
+    return column.equals("outcome")
+        ? OUTCOMES.contains(Columns.key(cell))
+        : super.isComplete(column, cell);
   }
 
   @Override
@@ -110,6 +123,8 @@ final class OldPayouts implements Columns {
 
   @Override
   public boolean holdsValues(List<String> headings, List<String> cells) {
-    return isRow(headings, cells);
+    return cells.stream().anyMatch(Amounts::isNumber)
+        && cells.stream()
+            .anyMatch(cell -> isCurrency(cell) || OUTCOMES.contains(Columns.key(cell)));
   }
 }

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.cli.table.TableOptions;
 import org.tallyway.client.payout.Respelt;
 import org.tallyway.client.payout.Spelling;
 import org.tallyway.protocol.decision.Decision;

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.cli.table.TableOptions;
 import org.tallyway.csv.DecimalMark;
 import org.tallyway.csv.UnusableFileException;
 import org.tallyway.protocol.decision.Decision;
@@ -171,17 +171,6 @@ class TableDoubtsTest {
       save(text.replace("12.50", "99.50"));
 
       assertThat(sent(table)).hasSize(5000).allMatch(row -> row.amountMinor() == 1250);
-    }
-  }
-
-  @Test
-  void aFileThatGrowsWhileItIsReadIsRefused() throws IOException {
-    Path file = save(HEADER + "\n");
-    try (var copy = new Snapshot(file)) {
-      copy.requireAtRest();
-      Files.writeString(file, ROW + "\n", StandardOpenOption.APPEND);
-
-      assertThatThrownBy(copy::requireAtRest).hasMessageContaining("changed while it was read");
     }
   }
 

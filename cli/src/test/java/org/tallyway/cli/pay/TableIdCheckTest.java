@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.cli.table.TableOptions;
 import org.tallyway.csv.UnusableFileException;
 import org.tallyway.protocol.decision.Decision;
 

@@ -14,11 +14,13 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tallyway.cli.table.TableOptions;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.records.DatedOutcome;
 import org.tallyway.client.records.ExportRow;
 import org.tallyway.client.records.LoggedDecision;
-import org.tallyway.csv.Amounts;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -76,10 +78,24 @@ class ComparisonTest {
         .hasMessageContaining("line 3: outcome must be");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '\'',
+      value = {
+        "a,1.00,EUR,DE89,paid,,\"~b,1.00,EUR,DE89,paid,,~c,1.00,EUR,DE89,paid,,\"~|hold other rows",
+        "a,1.00,EUR,DE89,paid,,~id,amount_minor,currency,account,outcome,returned_minor,note~|second header",
+        "NULL,1.00,EUR,DE89,paid,,~|may stand for an empty cell",
+        "a,1.00,EUR,DE89,paid,5|cut short"
+      })
+  void aTableThatCouldHideADifferenceIsRefused(String rows, String cause) {
+    assertThatThrownBy(() -> read(rows.replace('~', '\n'))).hasMessageContaining(cause);
+  }
+
   private List<OldPayouts.Row> read(String rows) throws IOException {
     Path file = folder.resolve("old.csv");
     Files.writeString(file, "id,amount,currency,account,outcome,returned_minor,note\n" + rows);
-    return OldPayouts.read(file, new Amounts(Optional.empty()));
+    return OldPayouts.read(file, new TableOptions().with(Optional.empty()));
   }
 
   private static void log(

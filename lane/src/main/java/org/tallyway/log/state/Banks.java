@@ -37,7 +37,11 @@ public record Banks(
 
   /** The form that a new decision's account must have under these terms. */
   public AccountForm formUnder(BankTerms terms) {
-    AccountForm form = terms.form().orElse(AccountForm.USUAL);
+    return inEffect(terms.form().orElse(AccountForm.USUAL));
+  }
+
+  /** A trial takes any account at a bank that has no form of its own. */
+  public AccountForm inEffect(AccountForm form) {
     return sandbox && form.equals(AccountForm.USUAL) ? AccountForm.ALPHANUMERIC : form;
   }
 

@@ -3,12 +3,16 @@ package org.tallyway.log.callers;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import org.tallyway.client.control.PassbookOrder;
 import org.tallyway.client.statement.JointPassbook;
 import org.tallyway.log.state.Banks;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Ibans;
@@ -38,6 +42,29 @@ record PassbookMaker(Banks banks, List<String> names) {
     }
     boolean isForAll = order.accounts().stream().anyMatch(each -> each.bank().isEmpty());
     return new JointPassbook(parts, isForAll ? OptionalInt.of(names.size()) : OptionalInt.empty());
+  }
+
+  /**
+   * Why each account does not fit its bank's form, by its tag. Unless it was paid under an earlier
+   * form, it is a slip, and the link would lack the true account. Ask only of an order that {@link
+   * #make} takes.
+   */
+  Map<Hash, String> misfitsIn(PassbookOrder order) {
+    Map<Hash, String> misfits = new LinkedHashMap<>();
+    for (PassbookOrder.Account each : order.accounts()) {
+      each.bank()
+          .ifPresent(
+              bank -> {
+                BankKey key = keyOf(bank);
+                AccountForm form = banks.inEffect(key.accounts());
+                String account = Decision.canonicalAccount(each.account());
+                form.faultOf(each.account())
+                    .flatMap(_ -> form.faultOf(account))
+                    .ifPresent(
+                        fault -> misfits.put(key.passbook(account).tag(), bank + ": " + fault));
+              });
+    }
+    return misfits;
   }
 
   private BankKey keyOf(String bank) {

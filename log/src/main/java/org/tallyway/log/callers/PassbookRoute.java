@@ -12,7 +12,9 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.tallyway.client.control.PassbookOrder;
 import org.tallyway.client.statement.WorkerLinks;
+import org.tallyway.log.query.KnownAccounts;
 import org.tallyway.log.state.Operator;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.config.Trust;
@@ -36,18 +38,38 @@ public final class PassbookRoute {
   /** An order for more is recorded by its count alone. */
   private static final int MOST_NAMED = 500;
 
+  private record Link(PassbookOrder.Result result, Map<Hash, String> misfits) {
+    /** It stands only if each of its misfits has entries. */
+    PassbookOrder.Result given(Set<Hash> known) {
+      return misfits.entrySet().stream()
+          .filter(misfit -> !known.contains(misfit.getKey()))
+          .findFirst()
+          .map(slip -> refusal(result.worker(), slip.getValue()))
+          .orElse(result);
+    }
+  }
+
+  private record Draft(List<Link> links, List<String> pages, String reason) {}
+
   private record Made(Response answer, List<String> workers, String reason) {}
 
   private final Operator operator;
   private final Supplier<Trust> trust;
   private final Acts acts;
+  private final KnownAccounts accounts;
   private final Executor worker;
   private final Semaphore places = new Semaphore(REQUESTS_AT_ONCE);
 
   /**
    * @param worker a thread that no payment waits for
    */
-  public PassbookRoute(Operator operator, Supplier<Trust> trust, Acts acts, Executor worker) {
+  public PassbookRoute(
+      Operator operator,
+      Supplier<Trust> trust,
+      Acts acts,
+      KnownAccounts accounts,
+      Executor worker) {
+    this.accounts = accounts;
     this.operator = operator;
     this.trust = trust;
     this.acts = acts;
@@ -65,6 +87,7 @@ public final class PassbookRoute {
     byte[] body = call.body();
     call.after(
         CompletableFuture.supplyAsync(() -> makeOrRefuse(body), worker)
+            .thenCompose(this::finish)
             .thenCompose(made -> record(call, made).thenApply(_ -> made.answer()))
             .whenComplete((_, _) -> places.release()),
         call::respond);
@@ -83,7 +106,7 @@ public final class PassbookRoute {
         });
   }
 
-  private Made makeOrRefuse(byte[] body) {
+  private Draft makeOrRefuse(byte[] body) {
     try {
       return make(body);
     } catch (JsonException | InvalidException malformed) {
@@ -91,7 +114,7 @@ public final class PassbookRoute {
     }
   }
 
-  private Made make(byte[] body) {
+  private Draft make(byte[] body) {
     Trust current = trust.get();
     List<PassbookOrder> orders = new ArrayList<>();
     Map<String, JsonValue> others =
@@ -112,22 +135,37 @@ public final class PassbookRoute {
       throw Problem.unavailable("The trust file lists no watch, so a link would lead nowhere.");
     }
     var maker = new PassbookMaker(operator.banksNow(), current.bankNames());
-    List<PassbookOrder.Result> results = new ArrayList<>();
+    List<Link> links = new ArrayList<>();
     for (PassbookOrder order : orders) {
       try {
         String link = pages.getFirst() + maker.make(order).format(current.genesis());
-        results.add(new PassbookOrder.Result(order.worker(), Optional.of(link), Optional.empty()));
+        var made = new PassbookOrder.Result(order.worker(), Optional.of(link), Optional.empty());
+        links.add(new Link(made, maker.misfitsIn(order)));
       } catch (InvalidException slip) {
-        results.add(
-            new PassbookOrder.Result(
-                order.worker(), Optional.empty(), Optional.ofNullable(slip.getMessage())));
+        links.add(new Link(refusal(order.worker(), String.valueOf(slip.getMessage())), Map.of()));
       }
     }
+    return new Draft(links, pages, reason);
+  }
+
+  private static PassbookOrder.Result refusal(String worker, String detail) {
+    return new PassbookOrder.Result(worker, Optional.empty(), Optional.of(detail));
+  }
+
+  private CompletableFuture<Made> finish(Draft draft) {
+    return accounts
+        .among(draft.links().stream().flatMap(link -> link.misfits().keySet().stream()).toList())
+        .thenApplyAsync(known -> answer(draft, known), worker);
+  }
+
+  private static Made answer(Draft draft, Set<Hash> known) {
+    List<PassbookOrder.Result> results =
+        draft.links().stream().map(link -> link.given(known)).toList();
     Response answer =
         Response.json(
             out -> {
               Json.writeList(out, ListRequest.RESULTS, results, PassbookOrder.Result::write);
-              Json.writeList(out, "pages", pages, JsonGenerator::writeString);
+              Json.writeList(out, "pages", draft.pages(), JsonGenerator::writeString);
             });
     return new Made(
         answer.withHeader("cache-control", "no-store"),
@@ -135,7 +173,7 @@ public final class PassbookRoute {
             .filter(result -> result.link().isPresent())
             .map(PassbookOrder.Result::worker)
             .toList(),
-        reason);
+        draft.reason());
   }
 
   private static void check(List<PassbookOrder> orders, int banks) {

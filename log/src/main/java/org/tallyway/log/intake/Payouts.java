@@ -24,6 +24,7 @@ import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.query.Attention;
 import org.tallyway.log.query.FoundIds;
 import org.tallyway.log.query.HeldNames;
+import org.tallyway.log.query.KnownAccounts;
 import org.tallyway.log.query.LaneAnswers;
 import org.tallyway.log.query.LanePages;
 import org.tallyway.log.query.MarkingPass;
@@ -53,6 +54,7 @@ public final class Payouts {
   private final Front front;
   private final Questions questions;
   private final Respellings respellings;
+  private final KnownAccounts accounts;
   private final Resuming resuming;
   private final LanePages pages;
   private final Attention attention;
@@ -93,6 +95,8 @@ public final class Payouts {
     new TurnDesk(world, lane, notes, answers).serveOn(leaders);
     EarlierFollowers.serveOn(leaders, answers, world.operator());
     UnmarkedEntries.serveOn(leaders, answers, lane, world);
+    KnownAccounts.serveOn(leaders, answers);
+    accounts = new KnownAccounts(questions, working);
     HeldNames.serveOn(leaders, answers, lane);
     respellings =
         new Respellings(
@@ -158,6 +162,10 @@ public final class Payouts {
   /** See {@link Respellings}. Any thread may ask. */
   public CompletableFuture<Respelt> respeltAmong(List<Spelling> rows) {
     return respellings.amongRows(rows);
+  }
+
+  public KnownAccounts accounts() {
+    return accounts;
   }
 
   /** What a person must see to. */

@@ -13,6 +13,7 @@ import org.tallyway.client.statement.JointPassbook;
 import org.tallyway.log.state.BankStanding;
 import org.tallyway.log.state.Banks;
 import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.InvalidException;
@@ -67,6 +68,21 @@ class PassbookMakerTest {
         .hasMessageContaining("needs its bank");
     assertThatThrownBy(() -> maker.make(order(at("other", IBAN)))).hasMessageContaining("no bank");
     assertThatThrownBy(() -> maker.make(order())).hasMessageContaining("1 to 128");
+  }
+
+  @Test
+  void anAccountThatItsBanksFormRulesOutIsAMisfit() {
+    var key = new BankKey(NEW.secret(), AccountForm.matching("[0-9]{8}|acct_[a-z]+"));
+    var strict = new PassbookMaker(new Banks(Map.of("new", key), Map.of()), List.of("new"));
+
+    assertThat(
+            strict.misfitsIn(
+                order(
+                    at("new", "0012 3456"),
+                    at("new", "acct_abc"),
+                    anywhere(IBAN),
+                    at("new", "123456"))))
+        .containsOnlyKeys(key.passbook("123456").tag());
   }
 
   @Test

@@ -1,4 +1,4 @@
-package org.tallyway.cli.pay;
+package org.tallyway.cli.table;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -10,11 +10,11 @@ import org.tallyway.csv.DecimalMark;
 import picocli.CommandLine.Option;
 
 /** What a person may say of a table, where the file cannot. Use it as a mixin. */
-final class TableOptions {
+public final class TableOptions {
   /**
    * @param ignored headings, as {@link Columns#key} gives them
    */
-  record Given(
+  public record Given(
       Optional<DecimalMark> mark,
       Set<String> ignored,
       Set<String> nulls,
@@ -53,7 +53,12 @@ final class TableOptions {
       description = "The table is whole, though its last row has no line break.")
   boolean whole;
 
-  Given with(Optional<DecimalMark> mark) {
+  /** As if each had been given to {@code --ignore-column}. */
+  public void ignore(List<String> headings) {
+    ignored.addAll(headings);
+  }
+
+  public Given with(Optional<DecimalMark> mark) {
     return new Given(
         mark,
         ignored.stream().map(Columns::key).collect(Collectors.toSet()),

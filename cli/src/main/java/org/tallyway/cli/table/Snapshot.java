@@ -1,4 +1,4 @@
-package org.tallyway.cli.pay;
+package org.tallyway.cli.table;
 
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -16,7 +16,7 @@ import java.nio.file.attribute.FileTime;
 import org.tallyway.csv.UnusableFileException;
 
 /**
- * A private copy of a file that is opened once, so that what is paid is what was judged. The copy
+ * A private copy of a file that is opened once, so that what is used is what was judged. The copy
  * has no name, and so does not outlast the process.
  */
 final class Snapshot implements AutoCloseable {
@@ -65,10 +65,10 @@ final class Snapshot implements AutoCloseable {
   }
 
   /** Refuses a file that something has written since it was opened. */
-  void requireAtRest() throws IOException {
+  void requireAtRest(String nothingDone) throws IOException {
     if (Files.size(file) != size() || !Files.getLastModifiedTime(file).equals(modified)) {
       throw new UnusableFileException(
-          "nothing was issued, since the file changed while it was read",
+          nothingDone + ", since the file changed while it was read",
           "Run it again once it is written in full.");
     }
   }

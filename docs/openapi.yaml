@@ -2177,7 +2177,9 @@ components:
         outcome: {$ref: "#/components/schemas/Outcome"}
         replaced_by: {type: string, description: "In a search, the id of its reissue."}
         rest_minor: {type: integer, description: "In a list of what is owed or held, how much of it is."}
-        under_way_minor: {type: integer, description: The part of the rest for which a decision is logged and not yet executed.}
+        under_way_minor: {type: integer, description: "The part of the rest for which a decision is logged and not yet executed, or that may be paid already."}
+        may_be_paid_minor: {type: integer, description: "The part of that which payments that name it may have paid. A person must judge it; see owed.md."}
+        may_be_paid_by: {type: array, items: {type: string}, description: "The ids of those payments, or of the ten largest."}
         since_ms: {type: integer, description: When it came onto that list.}
     Time: {type: string, description: "An RFC 3339 time, or a date, which means its first moment in UTC."}
     SearchPage:
@@ -2197,7 +2199,7 @@ components:
         totals:
           type: array
           description: Of the whole list.
-          items: {type: object, required: [bank, currency, count, rest_minor], properties: {bank: {type: string}, currency: {type: string}, count: {type: integer}, rest_minor: {type: integer}}}
+          items: {type: object, required: [bank, currency, count, rest_minor], properties: {bank: {type: string}, currency: {type: string}, count: {type: integer}, rest_minor: {type: integer}, may_be_paid_minor: {type: integer}}}
         until: {$ref: "#/components/schemas/Time"}
         closed: {type: boolean}
         complete: {type: boolean}

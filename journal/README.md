@@ -256,6 +256,7 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [records-index](records-index.md) | RocksDB against DuckDB and SQLite, and how the index knows that it is complete. |
 | [listing-what-is-owed](listing-what-is-owed.md) | Wages owed and open holds at any moment: a join across lanes, and an interval tree. |
 | [one-link-a-worker](one-link-a-worker.md) | A link holds several passbooks, and says how many, so that a cut or outdated one is never complete. |
+| [what-is-owed-is-a-balance](what-is-owed-is-a-balance.md) | A payment settles only what was owed when it was logged, and a person judges the rest. |
 | [a-shadow-run](a-shadow-run.md) | A mirror bank is marked where its key is signed, and its adapter only asks. |
 | [containers](containers.md) | Read-only configuration, mounted secrets, the image and the dashboard. |
 | [starting-fast](starting-fast.md) | What a replica does between its start and leading, and why the first payments were slow. |

@@ -715,3 +715,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [old-packs-keep-the-admin-token](old-packs-keep-the-admin-token.md) | An admin token from old packs could stay in use for ever |
 | [new-table-readers-skip-the-guards](new-table-readers-skip-the-guards.md) | A damaged list gave one worker another's link |
 | [link-to-an-impossible-account](link-to-an-impossible-account.md) | A link to an account that could not exist gave a complete statement |
+| [owed-hides-a-debt](owed-hides-a-debt.md) | `owed` hid a debt, or invited a second payment |

@@ -20,6 +20,9 @@ final class StandInFacts {
   /** As when a gateway has died before the ledger had its word, or the ledger kept no facts yet. */
   boolean withheld;
 
+  /** While it is set, a reader gets no new fact. */
+  boolean unreadable;
+
   void add(SlotId slot, Fact fact) {
     ended.add(slot);
     facts.add(fact);
@@ -42,11 +45,11 @@ final class StandInFacts {
   byte[] answer(String path) {
     int lane = Integer.parseInt(path.replaceAll(".*lane=([0-9]+).*", "$1"));
     int seen = Integer.parseInt("0" + path.substring(path.lastIndexOf('=') + 1));
-    int end = Math.min(facts.size(), seen + 10_000);
+    int end = unreadable ? seen : Math.min(facts.size(), seen + 10_000);
     return new FactPage(
             facts.subList(seen, end).stream().filter(fact -> fact.run().lane() == lane).toList(),
             "" + end,
-            end < facts.size())
+            !unreadable && end < facts.size())
         .toBytes();
   }
 }

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.tallyway.client.records.DatedOutcome;
 import org.tallyway.client.records.OpenList;
 import org.tallyway.protocol.wire.Decoder;
@@ -16,21 +17,30 @@ import org.tallyway.records.LinkedRowTable.LinkedRow;
  * All that has been joined about one id: its decision's history, who names it, and what is open.
  */
 final class Linked implements Wire {
-  /** What is open from one moment until the next step. Nothing is, if the rest is 0. */
-  record Step(long atMs, OpenList list, long restMinor, long underWayMinor) implements Wire {
+  /**
+   * What is open from one moment until the next step. Nothing is, if the rest is 0.
+   *
+   * @param mayBePaidMinor a part of what is under way
+   */
+  record Step(long atMs, OpenList list, long restMinor, long underWayMinor, long mayBePaidMinor)
+      implements Wire {
     private static final OpenList[] LISTS = OpenList.values();
 
     static Step closed(long atMs) {
-      return new Step(atMs, OpenList.OWED, 0, 0);
+      return new Step(atMs, OpenList.OWED, 0, 0, 0);
     }
 
     static Step decode(Decoder in) {
-      return new Step(in.number(), in.choice(LISTS), in.number(), in.number());
+      return new Step(in.number(), in.choice(LISTS), in.number(), in.number(), in.number());
     }
 
     @Override
     public void encode(Encoder out) {
-      out.number(atMs).choice(list).number(restMinor).number(underWayMinor);
+      out.number(atMs).choice(list).number(restMinor).number(underWayMinor).number(mayBePaidMinor);
+    }
+
+    Step from(long laterMs) {
+      return new Step(laterMs, list, restMinor, underWayMinor, mayBePaidMinor);
     }
 
     boolean isOpen() {
@@ -78,6 +88,17 @@ final class Linked implements Wire {
   /** Only for one that {@link #isSeen}. */
   Brief decision() {
     return decision.orElseThrow();
+  }
+
+  boolean hasCurrencyOf(Linked other) {
+    return decision().currency().equals(other.decision().currency());
+  }
+
+  /** When any of these has a row, in order. */
+  static Set<Long> momentsOf(List<Linked> some) {
+    Set<Long> moments = new TreeSet<>();
+    some.forEach(each -> each.history.forEach(row -> moments.add(row.atMs())));
+    return moments;
   }
 
   boolean isAnotherThan(Brief other) {

@@ -1,5 +1,6 @@
 package org.tallyway.records;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -12,6 +13,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.tallyway.client.records.OpenList;
 import org.tallyway.client.records.OpenPage;
+import org.tallyway.client.records.PeriodTotals;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.wire.Decoder;
@@ -30,6 +32,11 @@ import org.tallyway.runtime.store.KeyValue;
 final class OpenItems {
   private static final int FIRST_FOLLOWERS = 8;
 
+  /** {@link Sums} keeps a balance's two figures apart as it does kinds. */
+  private static final Kind REST = Kind.PAY;
+
+  private static final Kind MAY_BE_PAID = Kind.RELEASE;
+
   private final KeyValue store;
   private final SpanTable spans;
   private final SumTable balances;
@@ -37,6 +44,7 @@ final class OpenItems {
 
   OpenItems(KeyValue store) {
     this.store = store;
+    Table.dropEarlierJoin(store);
     spans = new SpanTable(store);
     balances = SumTable.toTheMillisecond(store, Table.JOINED);
   }
@@ -84,12 +92,33 @@ final class OpenItems {
   List<OpenPage.Balance> balancesBefore(OpenList list, long utcMs) {
     var sums = new Sums();
     balances.addUp(0, utcMs, sums, (_, _) -> {});
-    return sums.lines().stream()
-        .filter(line -> line.outcome() == columnOf(list) && line.count() != 0)
+    List<PeriodTotals.Line> lines =
+        sums.lines().stream().filter(line -> line.outcome() == columnOf(list)).toList();
+    Map<List<String>, BigInteger> mayBePaid = new HashMap<>();
+    lines.stream()
+        .filter(line -> line.kind() == MAY_BE_PAID)
+        .forEach(line -> mayBePaid.put(List.of(line.bank(), line.currency()), line.amountMinor()));
+    return lines.stream()
+        .filter(line -> line.kind() == REST && line.count() != 0)
         .map(
             line ->
                 new OpenPage.Balance(
-                    line.bank(), line.currency(), line.count(), line.amountMinor()))
+                    line.bank(),
+                    line.currency(),
+                    line.count(),
+                    line.amountMinor(),
+                    mayBePaid.getOrDefault(List.of(line.bank(), line.currency()), BigInteger.ZERO)))
+        .toList();
+  }
+
+  /** See {@link OpenRule#mayHavePaid}. */
+  List<Brief> mayHavePaid(Linked item, long atMs, int limit) {
+    if (item.stepAt(atMs).mayBePaidMinor() == 0) {
+      return List.of();
+    }
+    var reading = new Join();
+    return reading.rule().mayHavePaid(reading.known(item.key), atMs, limit).stream()
+        .map(Linked::decision)
         .toList();
   }
 
@@ -129,10 +158,8 @@ final class OpenItems {
     void take(int lane, LinkedRowTable.Page page) {
       Set<Linked> withRows = new LinkedHashSet<>();
       page.rows().forEach(row -> withRows.add(take(row)));
-      var rule = new OpenRule(this::known, each -> followers.computeIfAbsent(each, this::naming));
-      Set<Linked> stale = new LinkedHashSet<>();
-      withRows.forEach(each -> rule.restingOn(each).forEach(stale::add));
-      stale.forEach(item -> setSteps(item, rule.stepsOf(item)));
+      OpenRule rule = rule();
+      rule.restingOn(withRows).forEach(item -> setSteps(item, rule.stepsOf(item)));
       newFollowers.forEach(this::writeFollowers);
       changed.forEach(
           each ->
@@ -142,6 +169,10 @@ final class OpenItems {
           batch.put(
               Table.PROGRESS.key(Table.JOINED, lane),
               new Encoder().number(page.number()).toArray()));
+    }
+
+    OpenRule rule() {
+      return new OpenRule(this::known, each -> followers.computeIfAbsent(each, this::naming));
     }
 
     private Linked take(LinkedRow row) {
@@ -225,13 +256,17 @@ final class OpenItems {
 
     private static void count(Sums sums, Brief decision, Step step, int sign) {
       if (step.isOpen()) {
-        sums.add(
-            decision.bank(),
-            decision.currency(),
-            Kind.PAY,
-            columnOf(step.list()),
-            sign,
-            step.restMinor());
+        PaymentOutcome column = columnOf(step.list());
+        sums.add(decision.bank(), decision.currency(), REST, column, sign, step.restMinor());
+        if (step.mayBePaidMinor() > 0) {
+          sums.add(
+              decision.bank(),
+              decision.currency(),
+              MAY_BE_PAID,
+              column,
+              sign,
+              step.mayBePaidMinor());
+        }
       }
     }
 

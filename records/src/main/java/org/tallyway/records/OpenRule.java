@@ -1,18 +1,21 @@
 package org.tallyway.records;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.tallyway.client.records.DatedOutcome;
 import org.tallyway.client.records.OpenList;
@@ -21,29 +24,23 @@ import org.tallyway.records.Linked.Step;
 
 /**
  * How much of a decision is owed or held at each moment, as docs/owed.md has it. A moment's answer
- * rests only on rows up to that moment, so it is the same in whichever order the lanes are read.
- *
- * @param known gives an unseen one for an id of which nothing is known
- * @param followers those whose {@code ref} names one
+ * rests only on rows up to that moment, so it is the same in whichever order the lanes are read. It
+ * remembers what it has worked out, so no row may be taken while it is in use.
  */
-record OpenRule(Function<IdKey, Linked> known, Function<Linked, List<Linked>> followers) {
-  /** What followers have settled of an item, and have on its way. */
-  private record Taken(BigInteger settled, BigInteger underWay) {
-    static final Taken NONE = new Taken(BigInteger.ZERO, BigInteger.ZERO);
+final class OpenRule {
+  private final Function<IdKey, Linked> known;
+  private final Function<Linked, List<Linked>> followers;
+  private final Map<Linked, Line> lines = new HashMap<>();
+  private final Map<Linked, MakeUps> makeUps = new HashMap<>();
+  private final Map<Line, Map<Linked, List<Step>>> stepsOfLines = new HashMap<>();
 
-    Taken plus(Taken more) {
-      return new Taken(settled.add(more.settled), underWay.add(more.underWay));
-    }
-
-    Taken negated() {
-      return new Taken(settled.negate(), underWay.negate());
-    }
-
-    Step from(long atMs, OpenList list, long openMinor, boolean allUnderWay) {
-      long rest = openMinor - settled.min(BigInteger.valueOf(openMinor)).longValue();
-      long leaving = allUnderWay ? rest : underWay.min(BigInteger.valueOf(rest)).longValue();
-      return rest == 0 ? Step.closed(atMs) : new Step(atMs, list, rest, leaving);
-    }
+  /**
+   * @param known gives an unseen one for an id of which nothing is known
+   * @param followers those whose {@code ref} names one
+   */
+  OpenRule(Function<IdKey, Linked> known, Function<Linked, List<Linked>> followers) {
+    this.known = known;
+    this.followers = followers;
   }
 
   List<Step> stepsOf(Linked item) {
@@ -52,201 +49,265 @@ record OpenRule(Function<IdKey, Linked> known, Function<Linked, List<Linked>> fo
     } else if (item.decision().kind() == Kind.HOLD) {
       return stepsOfHold(item);
     }
-    return item.decision().kind().paysWorker()
-            && item.history.stream().anyMatch(Standing::hasLostAny)
-        ? stepsOfPayment(item)
+    return hasEverLost(item)
+        ? stepsOfLines.computeIfAbsent(lineOf(item), this::stepsOf).getOrDefault(item, List.of())
         : List.of();
   }
 
-  /** Those whose steps may change when this one has a new row, itself among them. */
-  Stream<Linked> restingOn(Linked changed) {
-    Brief decision = changed.decision();
-    return Stream.of(
-            lineOf(changed).stream(),
-            decision.ref().map(known).stream(),
-            decision.kind() == Kind.HOLD
-                ? followers.apply(changed).stream()
-                : Stream.<Linked>empty())
-        .flatMap(some -> some);
+  /** Those whose steps may change when these have new rows, themselves among them. */
+  Set<Linked> restingOn(Collection<Linked> changed) {
+    Set<Linked> near = new LinkedHashSet<>(changed);
+    for (Linked each : changed) {
+      Optional<Linked> named = namedBy(each);
+      named.ifPresent(near::add);
+      named.filter(OpenRule::hasEverLost).flatMap(this::namedBy).ifPresent(near::add);
+      if (each.decision().kind() == Kind.HOLD) {
+        near.addAll(followers.apply(each));
+      }
+    }
+    Set<Linked> all = new LinkedHashSet<>();
+    near.stream().map(this::lineOf).distinct().forEach(line -> all.addAll(line.tries()));
+    return all;
+  }
+
+  /** The payments that may have paid some of an item that is open then, the largest first. */
+  List<Linked> mayHavePaid(Linked item, long atMs, int limit) {
+    Stream<Linked> payments;
+    if (item.decision().kind() == Kind.HOLD) {
+      payments =
+          followers.apply(item).stream()
+              .filter(taker -> hasEverLost(taker) && taker.standingAt(atMs).isUnpaidForGood())
+              .filter(taker -> !isReplaced(taker, atMs))
+              .flatMap(taker -> makeUpsOf(taker).behind(atMs, !taker.hasCurrencyOf(item)));
+    } else if (item.standingAt(atMs) == Standing.EXECUTED) {
+      payments = makeUpsOf(item).behind(atMs, false);
+    } else {
+      var tries = new Tries(lineOf(item));
+      lineOf(item).tries().forEach(each -> tries.move(each, atMs));
+      payments =
+          tries.due(atMs).stream()
+              .flatMap(tries::namedFrom)
+              .flatMap(each -> makeUpsOf(each).behind(atMs, !each.hasCurrencyOf(item)));
+    }
+    return payments
+        .sorted(
+            Comparator.<Linked, Boolean>comparing(each -> each.hasCurrencyOf(item))
+                .thenComparingLong(each -> -each.decision().amountMinor())
+                .thenComparingInt(each -> each.decision().lane())
+                .thenComparingLong(each -> each.decision().slot()))
+        .limit(limit)
+        .toList();
   }
 
   private List<Step> stepsOfHold(Linked hold) {
-    var changes = new TreeMap<Long, Taken>();
+    NavigableMap<Long, Taken> changes = new TreeMap<>();
+    Linked.momentsOf(List.of(hold)).forEach(atMs -> changes.put(atMs, Taken.NONE));
     for (Linked taker : followers.apply(hold)) {
-      if (taker.decision().kind() != Kind.HOLD) {
-        addPart(changes, hold, taker, List.of(taker), taker::standingAt);
+      Set<Long> moments = Linked.momentsOf(List.of(taker));
+      if (hasEverLost(taker)) {
+        moments.addAll(makeUpsOf(taker).moments());
+        moments.addAll(Linked.momentsOf(taker.successors.stream().map(known).toList()));
+      }
+      Taken before = Taken.NONE;
+      for (long atMs : moments) {
+        Taken after = takenOf(hold, taker, atMs);
+        changes.merge(atMs, after.minus(before), Taken::plus);
+        before = after;
       }
     }
-    return steps(
-        changes,
-        List.of(hold),
-        (atMs, taken) -> {
-          DatedOutcome state = hold.stateAt(atMs);
-          long held = hold.decision().amountMinor() - state.remarks().returnedMinor();
-          return Standing.of(state) == Standing.EXECUTED
-              ? taken.from(atMs, OpenList.HOLDS, Math.max(0, held), false)
-              : Step.closed(atMs);
-        });
-  }
-
-  private List<Step> stepsOfPayment(Linked payment) {
-    List<Linked> line = lineOf(payment);
-    Optional<Linked> hold =
-        payment
-            .decision()
-            .ref()
-            .map(known)
-            .filter(named -> named.isSeen() && named.decision().kind() == Kind.HOLD);
-    return steps(
-        madeUp(payment),
-        Stream.concat(line.stream(), hold.stream()).toList(),
-        (atMs, taken) -> {
-          DatedOutcome state = payment.stateAt(atMs);
-          if (Standing.of(state) == Standing.EXECUTED) {
-            return taken.from(atMs, OpenList.OWED, state.remarks().returnedMinor(), false);
-          }
-          List<Standing> all = line.stream().map(each -> each.standingAt(atMs)).toList();
-          boolean isHeldAgain =
-              payment.decision().kind() == Kind.RELEASE
-                  || hold.filter(named -> named.standingAt(atMs) == Standing.EXECUTED).isPresent();
-          if (isHeldAgain
-              || all.contains(Standing.EXECUTED)
-              || !lastFailed(line, atMs).equals(Optional.of(payment))) {
-            return Step.closed(atMs);
-          }
-          return taken.from(
-              atMs,
-              all.contains(Standing.FAILED) ? OpenList.OWED : OpenList.CANCELLED,
-              payment.decision().amountMinor(),
-              all.contains(Standing.UNDER_WAY));
-        });
-  }
-
-  /** The one that a reissue must name, and under which the wage is listed. */
-  private Optional<Linked> lastFailed(List<Linked> line, long atMs) {
-    return line.stream()
-        .filter(each -> each.standingAt(atMs).isUnpaidForGood())
-        .max(
-            Comparator.<Linked>comparingInt(each -> replacedBefore(each, atMs).size())
-                .thenComparing(each -> each.standingAt(atMs) == Standing.FAILED)
-                .thenComparingLong(each -> each.decision().loggedAtMs())
-                .thenComparingInt(each -> each.decision().lane())
-                .thenComparingLong(each -> each.decision().slot()));
-  }
-
-  /** By the payments that name it, and were logged once some of it had failed. */
-  private NavigableMap<Long, Taken> madeUp(Linked payment) {
-    long failedAtMs =
-        payment.history.stream().filter(Standing::hasLostAny).findFirst().orElseThrow().atMs();
-    Map<IdKey, List<Linked>> byFirst = new HashMap<>();
-    List<Linked> payments =
-        followers.apply(payment).stream()
-            .filter(each -> each.decision().kind() == Kind.PAY)
-            .filter(each -> each.decision().loggedAtMs() >= failedAtMs)
-            .toList();
-    Set<Linked> among = Set.copyOf(payments);
-    for (Linked each : payments) {
-      Linked first =
-          replacedBefore(each, Long.MAX_VALUE).stream()
-              .takeWhile(among::contains)
-              .toList()
-              .getLast();
-      byFirst.computeIfAbsent(first.key, _ -> new ArrayList<>()).add(each);
+    List<Step> steps = new ArrayList<>();
+    Taken taken = Taken.NONE;
+    for (Map.Entry<Long, Taken> change : changes.entrySet()) {
+      long atMs = change.getKey();
+      taken = taken.plus(change.getValue());
+      DatedOutcome state = hold.stateAt(atMs);
+      long held = hold.decision().amountMinor() - state.remarks().returnedMinor();
+      add(
+          steps,
+          Standing.of(state) == Standing.EXECUTED
+              ? taken.from(atMs, OpenList.HOLDS, Math.max(0, held))
+              : Step.closed(atMs));
     }
-    var changes = new TreeMap<Long, Taken>();
-    byFirst.forEach(
-        (first, tries) ->
-            addPart(changes, payment, known.apply(first), tries, atMs -> together(tries, atMs)));
-    return changes;
-  }
-
-  /** One that failed is owed in its own right, so the payment that it names is rid of that part. */
-  private static Standing together(List<Linked> tries, long atMs) {
-    List<Standing> all = tries.stream().map(each -> each.standingAt(atMs)).toList();
-    if (all.contains(Standing.EXECUTED) || all.contains(Standing.FAILED)) {
-      return Standing.EXECUTED;
-    }
-    return all.contains(Standing.UNDER_WAY) ? Standing.UNDER_WAY : Standing.CANCELLED;
+    return steps;
   }
 
   /** The log knows no rates of exchange, so a part in another currency is the whole. */
-  private static void addPart(
-      Map<Long, Taken> changes,
-      Linked item,
-      Linked taker,
-      List<Linked> deciding,
-      LongFunction<Standing> standing) {
-    Linked measure = taker.decision().currency().equals(item.decision().currency()) ? taker : item;
-    BigInteger part = BigInteger.valueOf(measure.decision().amountMinor());
-    Taken before = Taken.NONE;
-    for (long atMs : momentsOf(deciding)) {
-      Taken after =
-          switch (standing.apply(atMs)) {
-            case EXECUTED -> new Taken(part, BigInteger.ZERO);
-            case UNDER_WAY -> new Taken(BigInteger.ZERO, part);
-            case UNSEEN, FAILED, CANCELLED -> Taken.NONE;
-          };
-      changes.merge(atMs, after.plus(before.negated()), Taken::plus);
-      before = after;
+  private Taken takenOf(Linked hold, Linked taker, long atMs) {
+    long part = (taker.hasCurrencyOf(hold) ? taker : hold).decision().amountMinor();
+    Standing standing = taker.standingAt(atMs);
+    if (taker.decision().kind() == Kind.HOLD || standing == Standing.UNSEEN) {
+      return Taken.NONE;
+    } else if (!standing.isUnpaidForGood()) {
+      return standing == Standing.EXECUTED ? Taken.of(part, 0, 0) : Taken.of(0, part, 0);
     }
+    // Its part is held again, but for what the worker has had in its place.
+    Taken madeUp = hasEverLost(taker) ? madeUpOf(taker, hold, atMs) : Taken.NONE;
+    return isReplaced(taker, atMs) ? madeUp.onlySettled() : madeUp;
   }
 
-  private interface Judge {
-    Step at(long atMs, Taken taken);
+  private boolean isReplaced(Linked payout, long atMs) {
+    return payout.successors.stream()
+        .map(key -> known.apply(key).standingAt(atMs))
+        .anyMatch(standing -> standing == Standing.EXECUTED || standing == Standing.FAILED);
   }
 
-  private static List<Step> steps(
-      NavigableMap<Long, Taken> changes, List<Linked> deciding, Judge judge) {
-    momentsOf(deciding).forEach(atMs -> changes.putIfAbsent(atMs, Taken.NONE));
-    List<Step> steps = new ArrayList<>();
-    Taken taken = Taken.NONE;
-    Step last = Step.closed(0);
-    for (Map.Entry<Long, Taken> change : changes.entrySet()) {
-      taken = taken.plus(change.getValue());
-      Step step = judge.at(change.getKey(), taken);
-      if (!step.equals(
-          new Step(step.atMs(), last.list(), last.restMinor(), last.underWayMinor()))) {
-        steps.add(step);
-        last = step;
+  private Map<Linked, List<Step>> stepsOf(Line line) {
+    var tries = new Tries(line);
+    NavigableMap<Long, Set<Linked>> touched = new TreeMap<>();
+    for (Linked each : line.tries()) {
+      Set<Long> moments = Linked.momentsOf(List.of(each));
+      holdOf(each).ifPresent(hold -> moments.addAll(Linked.momentsOf(List.of(hold))));
+      if (hasEverLost(each)) {
+        moments.addAll(makeUpsOf(each).moments());
+      }
+      moments.forEach(atMs -> touched.computeIfAbsent(atMs, _ -> new LinkedHashSet<>()).add(each));
+    }
+    Map<Linked, List<Step>> steps = new HashMap<>();
+    Optional<Linked> listed = Optional.empty();
+    for (Map.Entry<Long, Set<Linked>> moment : touched.entrySet()) {
+      long atMs = moment.getKey();
+      Set<Linked> stale = moment.getValue();
+      stale.forEach(each -> tries.move(each, atMs));
+      listed.ifPresent(stale::add);
+      Optional<Linked> due = tries.due(atMs);
+      listed = due.map(tries::listedFor);
+      listed.ifPresent(stale::add);
+      for (Linked each : stale) {
+        Step step = Step.closed(atMs);
+        if (listed.equals(Optional.of(each))) {
+          step = tries.whole(due.orElseThrow(), atMs);
+        } else if (hasEverLost(each) && each.standingAt(atMs) == Standing.EXECUTED) {
+          long backMinor = each.stateAt(atMs).remarks().returnedMinor();
+          step = makeUpsOf(each).at(atMs).from(atMs, OpenList.OWED, backMinor);
+        }
+        add(steps.computeIfAbsent(each, _ -> new ArrayList<>()), step);
       }
     }
     return steps;
   }
 
-  private static List<Long> momentsOf(List<Linked> some) {
-    return some.stream()
-        .flatMap(each -> each.history.stream())
-        .map(DatedOutcome::atMs)
-        .sorted()
-        .toList();
+  /** The tries of one line by how they stand, as time moves on. */
+  private final class Tries {
+    private final Line line;
+    private final Map<Standing, NavigableSet<Linked>> byStanding = new EnumMap<>(Standing.class);
+    private final List<Linked> named;
+
+    Tries(Line line) {
+      this.line = line;
+      for (Standing standing : Standing.values()) {
+        byStanding.put(standing, new TreeSet<>(line.order()));
+      }
+      named =
+          line.tries().stream()
+              .filter(each -> hasEverLost(each) && !makeUpsOf(each).moments().isEmpty())
+              .toList();
+    }
+
+    void move(Linked each, long atMs) {
+      byStanding.values().forEach(some -> some.remove(each));
+      those(each.standingAt(atMs)).add(each);
+    }
+
+    /**
+     * The try whose amount is owed, if none was paid. A cancellation withdraws a reissue with its
+     * amount. A try that took from a hold is held again, and leaves the wage as it was before.
+     */
+    Optional<Linked> due(long atMs) {
+      if (!those(Standing.EXECUTED).isEmpty()) {
+        return Optional.empty();
+      }
+      return newestOwn(Standing.FAILED, atMs).or(() -> newestOwn(Standing.CANCELLED, atMs));
+    }
+
+    private Optional<Linked> newestOwn(Standing standing, long atMs) {
+      return those(standing).descendingSet().stream()
+          .filter(each -> each.decision().kind() == Kind.PAY)
+          .filter(
+              each ->
+                  holdOf(each).filter(its -> its.standingAt(atMs) == Standing.EXECUTED).isEmpty())
+          .findFirst();
+    }
+
+    /** The one that a reissue must name, unless the sum cannot be given in its currency. */
+    Linked listedFor(Linked due) {
+      return Stream.of(Standing.FAILED, Standing.CANCELLED)
+          .map(this::those)
+          .filter(some -> !some.isEmpty())
+          .map(NavigableSet::getLast)
+          .reduce((failed, other) -> line.depthOf(other) > line.depthOf(failed) ? other : failed)
+          .filter(due::hasCurrencyOf)
+          .orElse(due);
+    }
+
+    /** Whoever sent a reissue has judged the payments that name the tries before it. */
+    Stream<Linked> namedFrom(Linked due) {
+      return named.stream().filter(each -> line.depthOf(each) >= line.depthOf(due));
+    }
+
+    Step whole(Linked due, long atMs) {
+      long amountMinor = due.decision().amountMinor();
+      return namedFrom(due)
+          .map(each -> madeUpOf(each, due, atMs))
+          .reduce(
+              Taken.of(0, those(Standing.UNDER_WAY).isEmpty() ? 0 : amountMinor, 0), Taken::plus)
+          .from(
+              atMs,
+              due.standingAt(atMs) == Standing.FAILED ? OpenList.OWED : OpenList.CANCELLED,
+              amountMinor);
+    }
+
+    private NavigableSet<Linked> those(Standing standing) {
+      return Objects.requireNonNull(byStanding.get(standing));
+    }
   }
 
-  /** Itself, the one that it replaces, and so on, as far as they were seen by then. */
-  private List<Linked> replacedBefore(Linked member, long atMs) {
-    Set<Linked> found = new LinkedHashSet<>();
-    Optional<Linked> next = Optional.of(member);
-    while (next.filter(found::add).isPresent()) {
-      next =
-          next.flatMap(each -> each.decision().replaces())
-              .map(known)
-              .filter(each -> each.standingAt(atMs) != Standing.UNSEEN);
-    }
-    return List.copyOf(found);
+  /** What has made up a payment, in an item's currency. */
+  private Taken madeUpOf(Linked payment, Linked item, long atMs) {
+    Taken madeUp = makeUpsOf(payment).at(atMs);
+    return payment.hasCurrencyOf(item)
+        ? madeUp
+        : madeUp.atUnknownRate(item.decision().amountMinor());
   }
 
-  /** All tries at one wage: those that are joined to it by {@code replaces}, either way. */
-  private List<Linked> lineOf(Linked member) {
-    Set<Linked> found = new LinkedHashSet<>(List.of(member));
-    List<Linked> waiting = new ArrayList<>(found);
-    while (!waiting.isEmpty()) {
-      Linked each = waiting.removeLast();
-      Stream.concat(
-              each.successors.stream(),
-              each.isSeen() ? each.decision().replaces().stream() : Stream.empty())
-          .map(known)
-          .filter(found::add)
-          .forEach(waiting::add);
+  private MakeUps makeUpsOf(Linked payment) {
+    return makeUps.computeIfAbsent(
+        payment,
+        _ ->
+            new MakeUps(
+                payment,
+                followers.apply(payment).stream()
+                    .filter(each -> each.decision().kind() == Kind.PAY)
+                    .filter(each -> !lineOf(payment).tries().contains(each))
+                    .toList()));
+  }
+
+  private Line lineOf(Linked member) {
+    Line line = lines.get(member);
+    if (line == null) {
+      line = new Line(member, known);
+      for (Linked each : line.tries()) {
+        lines.put(each, line);
+      }
     }
-    return found.stream().filter(Linked::isSeen).toList();
+    return line;
+  }
+
+  private Optional<Linked> namedBy(Linked follower) {
+    return follower.decision().ref().map(known).filter(Linked::isSeen);
+  }
+
+  private Optional<Linked> holdOf(Linked taker) {
+    return namedBy(taker).filter(named -> named.decision().kind() == Kind.HOLD);
+  }
+
+  private static boolean hasEverLost(Linked item) {
+    return item.decision().kind().paysWorker()
+        && item.history.stream().anyMatch(Standing::hasLostAny);
+  }
+
+  private static void add(List<Step> steps, Step step) {
+    if (!step.equals((steps.isEmpty() ? Step.closed(0) : steps.getLast()).from(step.atMs()))) {
+      steps.add(step);
+    }
   }
 }

@@ -1,7 +1,9 @@
 package org.tallyway.records;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.KeyValue;
 
 /** The kinds of record in the store. Every key begins with its lane, so a lane can be dropped. */
 enum Table {
@@ -25,7 +27,10 @@ enum Table {
   TERMS('T');
 
   /** In place of a lane, for what {@link OpenItems} makes of all lanes together. */
-  static final int JOINED = 200;
+  static final int JOINED = 201;
+
+  /** The same for release 0.5.0, whose rule differs. Each release joins the lanes' rows anew. */
+  static final int JOINED_EARLIER = 200;
 
   private static final int LONGEST_KEY = 26;
 
@@ -41,6 +46,16 @@ enum Table {
 
   byte[] key(int lane, long number) {
     return key(lane).i64(number).toArray();
+  }
+
+  /** That release may have read a lane again, so this one's join from before it goes too. */
+  static void dropEarlierJoin(KeyValue store) {
+    byte[] first = {(byte) JOINED_EARLIER};
+    var isThere = new AtomicBoolean();
+    store.scan(first, new byte[] {(byte) JOINED}, (_, _) -> isThere.getAndSet(true));
+    if (isThere.get()) {
+      store.write(new Batch().deleteRange(first, new byte[] {(byte) (JOINED + 1)}));
+    }
   }
 
   static void dropLane(Batch batch, int lane) {

@@ -18,6 +18,7 @@ import org.tallyway.runtime.http.Problem;
 /** Answers what is owed, what is held, and which batches there were. Calls block. */
 record WorkLists(Answers answers) {
   private static final long JOIN_PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final int MOST_PAYMENTS_NAMED = 10;
   private static final Pattern OPEN_CURSOR = Pattern.compile("([0-9]{1,15})\\.(.*)");
   private static final Pattern BATCH_CURSOR = Pattern.compile("([0-9]{1,15})-(.+)");
 
@@ -49,8 +50,7 @@ record WorkLists(Answers answers) {
                               untilMs == 0
                                   ? List.of()
                                   : items.openAt(list, untilMs - 1, from, limit + 1).stream()
-                                      .map(
-                                          found -> new Open(found.place(), items.get(found.item())))
+                                      .map(found -> read(items, found, untilMs - 1))
                                       .toList(),
                               items.balancesBefore(list, untilMs)));
               return new OpenPage(
@@ -65,7 +65,12 @@ record WorkLists(Answers answers) {
             });
   }
 
-  private record Open(RowKey place, Linked item) {}
+  private record Open(RowKey place, Linked item, List<Brief> mayBePaidBy) {}
+
+  private static Open read(OpenItems items, SpanTable.Found found, long atMs) {
+    Linked item = items.get(found.item());
+    return new Open(found.place(), item, items.mayHavePaid(item, atMs, MOST_PAYMENTS_NAMED));
+  }
 
   private OpenPage.Item item(List<LaneIndex> all, Open open, long untilMs) {
     RowKey place = open.place();
@@ -75,6 +80,10 @@ record WorkLists(Answers answers) {
         answers.standing(place.lane(), all.get(place.lane()).decisionOfRow(place.number()), state),
         step.restMinor(),
         step.underWayMinor(),
+        step.mayBePaidMinor(),
+        open.mayBePaidBy().stream()
+            .map(each -> all.get(each.lane()).decisionOfRow(each.slot()).decision().id())
+            .toList(),
         place.atMs());
   }
 

@@ -92,7 +92,7 @@ class WorkListsTest {
     assertThat(brief(lists, OpenList.OWED, returned)).containsExactly("first 100 0");
     assertThat(brief(lists, OpenList.OWED, reissued)).containsExactly("first 100 100");
     assertThat(brief(lists, OpenList.OWED, failedAgain)).containsExactly("second 100 0");
-    assertThat(brief(lists, OpenList.OWED, cancelled)).containsExactly("third 90 0");
+    assertThat(brief(lists, OpenList.OWED, cancelled)).containsExactly("third 100 0");
     assertThat(brief(lists, OpenList.OWED, NOW)).isEmpty();
     assertThat(brief(lists, OpenList.CANCELLED, cancelled)).isEmpty();
     assertThat(search(lists, Term.worker("w"), Filter.NONE).replacedBy())
@@ -126,6 +126,197 @@ class WorkListsTest {
     assertThat(brief(lists, OpenList.OWED, back)).containsExactly("wage 30 0");
     assertThat(brief(lists, OpenList.OWED, failed)).containsExactly("wage 10 0", "rest 20 0");
     assertThat(brief(lists, OpenList.OWED, NOW)).containsExactly("wage 10 0");
+  }
+
+  @Test
+  void onlyAReissueEndsAWholeFailureAndAPaymentThatNamesItIsShown() {
+    pay("wage", 500, REJECTED);
+    follow("tip", Kind.PAY, "wage", 20, PAID);
+    long tipped = moment();
+    log(decision("dollars", Kind.PAY, 2, "USD", "wage", null), PAID);
+    long inDollars = moment();
+    log(decision("again", Kind.PAY, 500, "EUR", "wage", "wage"), REJECTED);
+    WorkLists lists = open(store);
+
+    assertThat(brief(lists, OpenList.OWED, tipped)).containsExactly("wage 500 20 20 by [tip]");
+    assertThat(brief(lists, OpenList.OWED, inDollars))
+        .containsExactly("wage 500 500 500 by [dollars, tip]");
+    assertThat(brief(lists, OpenList.OWED, NOW)).containsExactly("again 500 0");
+  }
+
+  @Test
+  void aPaymentSettlesNoMoreThanWasOwedWhenItWasLogged() {
+    pay("euros", 100, PAID);
+    change("euros", PAID, 30);
+    log(decision("dollars", Kind.PAY, 33, "USD", "euros", null), PAID);
+    pay("undone", 100, RETURNED);
+    change("undone", PAID);
+    follow("tip", Kind.PAY, "undone", 25, PAID);
+    long settled = moment();
+    change("euros", RETURNED);
+    change("undone", PAID, 30);
+    WorkLists lists = open(store);
+
+    assertThat(brief(lists, OpenList.OWED, settled)).isEmpty();
+    assertThat(brief(lists, OpenList.OWED, NOW))
+        .containsExactly("euros 70 70 70 by [dollars]", "undone 30 25 25 by [tip]");
+  }
+
+  @Test
+  void aPaymentThatWasUnsentWhenAReturnWasDatedGoesToAPerson() {
+    pay("wage", 100, PAID);
+    follow("rest", Kind.PAY, "wage", 30, NOT_SENT);
+    change("wage", PAID, 30);
+    change("rest", PAID);
+    pay("closed", 100, AT_BANK);
+    follow("tip", Kind.PAY, "closed", 5, NOT_SENT);
+    change("closed", REJECTED);
+    change("tip", PAID);
+
+    assertThat(brief(open(store), OpenList.OWED, NOW))
+        .containsExactly("wage 30 30 30 by [rest]", "closed 100 0");
+  }
+
+  @Test
+  void theReissueOfAnEarlierTipMakesNothingUp() {
+    pay("wage", 100, PAID);
+    follow("tip", Kind.PAY, "wage", 30, REJECTED);
+    change("wage", PAID, 30);
+    log(decision("tip-again", Kind.PAY, 30, "EUR", "wage", "tip"), PAID);
+
+    assertThat(brief(open(store), OpenList.OWED, NOW))
+        .containsExactly("wage 30 30 30 by [tip-again]");
+  }
+
+  @Test
+  void whatWasMadeUpOfAReleaseIsNotHeldAgain() {
+    log(decision("hold", Kind.HOLD, 60, "EUR", null, null), RECORDED);
+    follow("free", Kind.RELEASE, "hold", 60, PAID);
+    change("free", PAID, 20);
+    follow("rest", Kind.PAY, "free", 20, AT_BANK);
+    change("free", RETURNED);
+    long underWay = moment();
+    change("rest", PAID);
+    long paid = moment();
+    follow("more", Kind.PAY, "free", 40, PAID);
+    WorkLists lists = open(store);
+
+    assertThat(brief(lists, OpenList.HOLDS, underWay)).containsExactly("hold 60 20");
+    assertThat(brief(lists, OpenList.HOLDS, paid)).containsExactly("hold 40 0");
+    assertThat(brief(lists, OpenList.HOLDS, NOW)).containsExactly("hold 40 40 40 by [more]");
+    assertThat(brief(lists, OpenList.OWED, NOW)).isEmpty();
+  }
+
+  @Test
+  void aWageStaysOwedWhenItsReissueFromAHoldFails() {
+    log(decision("hold", Kind.HOLD, 80, "EUR", null, null), RECORDED);
+    pay("wage", 50, REJECTED);
+    log(decision("again", Kind.PAY, 50, "EUR", "hold", "wage"), REJECTED);
+    long failed = moment();
+    log(decision("freed", Kind.RELEASE, 50, "EUR", "hold", "again"), REJECTED);
+    WorkLists lists = open(store);
+
+    assertThat(brief(lists, OpenList.OWED, failed)).containsExactly("again 50 0");
+    assertThat(brief(lists, OpenList.OWED, NOW)).containsExactly("freed 50 0");
+    assertThat(brief(lists, OpenList.HOLDS, NOW)).containsExactly("hold 80 0");
+  }
+
+  @Test
+  void aCancelledReissueLeavesTheDebtAsItWas() {
+    pay("wage", 100, REJECTED);
+    reissue("mistyped", "wage", 10_000, CANCELLED);
+    long mistyped = moment();
+    log(decision("yen", Kind.PAY, 100, "JPY", null, "mistyped"), CANCELLED);
+    WorkLists lists = open(store);
+
+    assertThat(brief(lists, OpenList.OWED, mistyped)).containsExactly("mistyped 100 0");
+    assertThat(brief(lists, OpenList.OWED, NOW)).containsExactly("wage 100 0");
+  }
+
+  /** A question is refused unless the join catches up within its patience. */
+  @Test
+  void aLongLineOfReissuesHoldsUpNoList() {
+    pay("try0", 100, REJECTED);
+    for (int n = 1; n <= 1000; n++) {
+      reissue("try" + n, "try" + (n - 1), 100, REJECTED);
+    }
+
+    assertThat(brief(open(store), OpenList.OWED, NOW)).containsExactly("try1000 100 0");
+  }
+
+  @Test
+  void whatTheLastReleaseJoinedIsJoinedAgain() {
+    pay("first", 100, REJECTED);
+    assertThat(brief(open(store), OpenList.OWED, NOW)).hasSize(1);
+    close();
+    // That release has run since, and what this one had joined may be of rows that are gone.
+    byte[] itsProgress = Table.PROGRESS.key(Table.JOINED_EARLIER, 0);
+    store.write(
+        new Batch()
+            .put(itsProgress, new byte[] {1})
+            .deleteRange(
+                Table.SPANS.key(Table.JOINED).toArray(), Table.LINKED.key(Table.JOINED).toArray()));
+
+    assertThat(brief(open(store), OpenList.OWED, NOW)).containsExactly("first 100 0");
+    assertThat(store.get(itsProgress)).isNull();
+  }
+
+  /** The books keep one balance for each wage and hold, which each event moves on. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void eachMomentAgreesWithARunningBalance(long seed) {
+    var books =
+        new RunningBooks(
+            new SplittableRandom(seed),
+            new RunningBooks.Log() {
+              @Override
+              public void log(
+                  String id,
+                  Kind kind,
+                  long minor,
+                  String currency,
+                  @Nullable String ref,
+                  @Nullable String replaces) {
+                WorkListsTest.this.log(
+                    decision(id, kind, minor, currency, ref, replaces), NOT_SENT);
+              }
+
+              @Override
+              public void change(String id, PaymentOutcome outcome, long returnedMinor) {
+                WorkListsTest.this.change(id, outcome, returnedMinor);
+              }
+            });
+    Map<Long, Map<OpenList, List<String>>> expected = new LinkedHashMap<>();
+    for (int step = 0; step < 1200; step++) {
+      books.act();
+      if (step % 20 == 19) {
+        expected.put(moment(), books.lists());
+      }
+      if (step % 400 == 200) {
+        // The join goes on from what it has stored.
+        log.forEach(lane -> lane.clockStopped = true);
+        gaps(open(store));
+        close();
+        log.forEach(lane -> lane.clockStopped = false);
+      }
+    }
+    WorkLists lists = open(store);
+
+    expected.forEach(
+        (atMs, each) ->
+            each.forEach(
+                (list, lines) ->
+                    assertThat(items(lists, list, atMs))
+                        .allMatch(
+                            item -> item.mayBePaidBy().isEmpty() == (item.mayBePaidMinor() == 0))
+                        .map(
+                            item ->
+                                RunningBooks.line(
+                                    item.payout().id(),
+                                    item.restMinor(),
+                                    item.underWayMinor(),
+                                    item.mayBePaidMinor()))
+                        .containsExactlyInAnyOrderElementsOf(lines)));
   }
 
   @Test
@@ -371,9 +562,18 @@ class WorkListsTest {
   }
 
   private static List<String> brief(WorkLists lists, OpenList list, long asOfMs) {
-    return items(lists, list, asOfMs).stream()
-        .map(item -> item.payout().id() + " " + item.restMinor() + " " + item.underWayMinor())
-        .toList();
+    return items(lists, list, asOfMs).stream().map(WorkListsTest::brief).toList();
+  }
+
+  private static String brief(OpenPage.Item item) {
+    return item.payout().id()
+        + " "
+        + item.restMinor()
+        + " "
+        + item.underWayMinor()
+        + (item.mayBePaidMinor() == 0
+            ? ""
+            : " " + item.mayBePaidMinor() + " by " + item.mayBePaidBy());
   }
 
   /** Through JSON and in small pages, whose totals must be those of the items. */
@@ -392,6 +592,9 @@ class WorkListsTest {
         .isEqualTo(items.size());
     assertThat(page.totals().stream().mapToLong(line -> line.restMinor().longValueExact()).sum())
         .isEqualTo(items.stream().mapToLong(OpenPage.Item::restMinor).sum());
+    assertThat(
+            page.totals().stream().mapToLong(line -> line.mayBePaidMinor().longValueExact()).sum())
+        .isEqualTo(items.stream().mapToLong(OpenPage.Item::mayBePaidMinor).sum());
     return items;
   }
 

@@ -88,7 +88,8 @@ public abstract class OpenListCommand extends RecordsCommand {
             "bank",
             "outcome",
             ">rest",
-            ">under way");
+            ">under way",
+            "may be paid by");
     OpenPage first = records.open(list(), moment, Optional.empty(), Math.clamp(limit, 1, IN_PAGE));
     long left = limit;
     for (OpenPage page = first; ; ) {
@@ -123,7 +124,8 @@ public abstract class OpenListCommand extends RecordsCommand {
         decision.bank(),
         outcomeInWords(item.payout()),
         Money.words(item.restMinor(), decision.currency()),
-        item.underWayMinor() == 0 ? "" : Money.words(item.underWayMinor(), decision.currency()));
+        item.underWayMinor() == 0 ? "" : Money.words(item.underWayMinor(), decision.currency()),
+        String.join(", ", item.mayBePaidBy()));
   }
 
   private void printTotals(OpenPage page, boolean followsRows) {
@@ -140,6 +142,14 @@ public abstract class OpenListCommand extends RecordsCommand {
                             Long.toString(line.count()),
                             Money.words(line.restMinor(), line.currency())))
                 .toList());
+    for (OpenPage.Balance line : page.totals()) {
+      if (line.mayBePaidMinor().signum() > 0) {
+        out()
+            .println(
+                "Of that, %s at %s may be paid already. See what the payments under \"may be paid by\" were for."
+                    .formatted(Money.words(line.mayBePaidMinor(), line.currency()), line.bank()));
+      }
+    }
     out()
         .println(
             (page.totals().isEmpty() ? "There is none as of " : "This is as of ")

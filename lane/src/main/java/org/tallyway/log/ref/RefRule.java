@@ -136,6 +136,26 @@ public final class RefRule {
     };
   }
 
+  /** Whether it may make up what came back of {@code named}, which the index goes by dates for. */
+  public static boolean mayMakeUp(Decision follower, Named named) {
+    return follower.kind() == Kind.PAY
+        && follower.details().replaces() == null
+        && named instanceof Named.Logged logged
+        && logged.decision().kind().paysWorker();
+  }
+
+  /**
+   * A verdict as it holds for a decision at a mirror. That has happened already, and the mirror may
+   * not have heard of the failure that made room for it. So it waits, and its id stays free.
+   */
+  public static RefVerdict atMirror(RefVerdict verdict) {
+    return verdict instanceof RefVerdict.Never(Refusal reason, String detail, boolean mayChange)
+            && mayChange
+            && (reason == Refusal.NOT_REPLACEABLE || reason == Refusal.OVER_REF)
+        ? new RefVerdict.Wait("As far as the mirror has heard, " + detail + ".", Cause.EARLY)
+        : verdict;
+  }
+
   /** Judges a decision that needs so much of one of its {@linkplain Chain#sourcesOf sources}. */
   public static RefVerdict against(long needed, Named.Logged source) {
     long left = Link.REF.limitOf(source.decision(), source.returnedMinor());

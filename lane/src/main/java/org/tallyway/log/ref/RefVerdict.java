@@ -15,6 +15,12 @@ public sealed interface RefVerdict {
             "The log cannot judge it, since an entry that bears on it is lost. Send it as a payout, which a person can then resume.",
             Cause.LOST);
 
+    /** The index could not tell such a payment from an earlier tip. */
+    public static final RefVerdict RETURN_UNDATED =
+        new Wait(
+            "Money has just come back of the payout that ref names, and the log has yet to date that.",
+            Cause.EARLY);
+
     /** A bank can keep this so for days. The amounts are known, so a part can be reserved. */
     public static final RefVerdict OUTCOME_UNHEARD =
         new Wait(
@@ -31,6 +37,8 @@ public sealed interface RefVerdict {
     UNHEARD,
     /** What it needs is reserved for an id that may never be logged. */
     CONTESTED,
+    /** It answers something that has happened, and that the log has yet to record. */
+    EARLY,
     /** Nothing that the log knows stands in its way, but an entry that was written off may. */
     LOST
   }

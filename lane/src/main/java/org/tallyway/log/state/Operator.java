@@ -28,6 +28,7 @@ public final class Operator {
   private volatile Map<PublicKey, SigningKey> signingKeys = Map.of();
   private volatile Settings firstSettings = Settings.NONE;
   private volatile Banks banks = new Banks(Map.of(), Map.of());
+  private volatile Set<String> mirrors = Set.of();
 
   /** Of a deployment that was founded with these banks. */
   public Operator(Genesis genesis, List<SigningKey> signingKeys, Map<String, BankKey> bankKeys) {
@@ -95,6 +96,16 @@ public final class Operator {
 
   public void updateBanks(Banks now) {
     banks = now;
+  }
+
+  /** Call it before those banks get their keys. */
+  public void updateMirrors(Set<String> names) {
+    mirrors = names;
+  }
+
+  /** Whether the bank only records what an old system has done. */
+  public boolean isMirror(String bank) {
+    return mirrors.contains(bank);
   }
 
   /** They reach each lane with its first banks, so it takes no decision without them. */

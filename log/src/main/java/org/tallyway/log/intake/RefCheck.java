@@ -286,7 +286,7 @@ record RefCheck(
     }
     if (verdict instanceof RefVerdict.Go
         || (purpose == Purpose.PAYOUT
-            && !(found.lacks(id) && mustReserveFirst(decision, verdict)))) {
+            && !(found.lacks(id) && mustWaitUnlogged(decision, verdict)))) {
       return Plan.PASS;
     }
     DecisionResult retry = retry(id, whyNotYet(verdict));
@@ -309,10 +309,11 @@ record RefCheck(
 
   /**
    * A second successor must never be logged, and the loser of a race is better refused than
-   * cancelled.
+   * cancelled. One that is early would be dated before what it answers.
    */
-  private static boolean mustReserveFirst(Decision payout, RefVerdict verdict) {
+  private static boolean mustWaitUnlogged(Decision payout, RefVerdict verdict) {
     return verdict.equals(Reserving.CONTESTED)
+        || (verdict instanceof RefVerdict.Wait wait && wait.cause() == RefVerdict.Cause.EARLY)
         || (verdict.isUndecided() && payout.details().replaces() != null);
   }
 

@@ -70,6 +70,7 @@ final class KeyReloader {
     NodeConfig config = context.config().with(context.trust());
     List<String> problems = keys.read(config);
     Map<String, BankKey> bankKeys = keys.banks();
+    operator.updateMirrors(config.trust().mirrorBankNames());
     operator.updateBanks(banks(config.trust(), bankKeys));
     operator.updateSigningKeys(keys.signing());
     context.reportBankKeys(bankKeys.values());

@@ -13,6 +13,7 @@ import org.tallyway.client.payout.Payout;
 import org.tallyway.log.ref.Chain;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.IdForms;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.spend.OutcomeRule;
 
 /**
@@ -20,12 +21,21 @@ import org.tallyway.spend.OutcomeRule;
  *
  * @param payouts by the id that was asked for, which may be another Unicode form of the payout's
  * @param givenUp the own ids of the payouts whose entries are lost for good
+ * @param returnDates by the own id of each payout of which some has come back, when its lane dated
+ *     that
  */
-public record FoundIds(Map<String, Payout> payouts, Set<String> barred, Set<String> givenUp) {
-  public static final FoundIds NONE = new FoundIds(Map.of(), Set.of(), Set.of());
+public record FoundIds(
+    Map<String, Payout> payouts,
+    Set<String> barred,
+    Set<String> givenUp,
+    Map<String, Long> returnDates) {
+  public static final FoundIds NONE = new FoundIds(Map.of(), Set.of(), Set.of(), Map.of());
+
+  /** The date of a return that only the ledger has. It is later than every other. */
+  public static final long NOT_YET = Decoder.MAX_NUMBER;
 
   public FoundIds withoutBars() {
-    return new FoundIds(payouts, Set.of(), givenUp);
+    return new FoundIds(payouts, Set.of(), givenUp, returnDates);
   }
 
   /** A leader that lacks a key gives no receipt. That passes, unlike the loss of an entry. */
@@ -98,7 +108,9 @@ public record FoundIds(Map<String, Payout> payouts, Set<String> barred, Set<Stri
     allBarred.addAll(more.barred);
     var allGivenUp = new HashSet<>(givenUp);
     allGivenUp.addAll(more.givenUp);
-    return new FoundIds(allPayouts, allBarred, allGivenUp);
+    var allDates = new HashMap<>(returnDates);
+    allDates.putAll(more.returnDates);
+    return new FoundIds(allPayouts, allBarred, allGivenUp, allDates);
   }
 
   /** What was found under the forms of these ids, by the ids themselves. */
@@ -115,6 +127,6 @@ public record FoundIds(Map<String, Payout> payouts, Set<String> barred, Set<Stri
         ownBarred.add(id);
       }
     }
-    return new FoundIds(own, ownBarred, givenUp);
+    return new FoundIds(own, ownBarred, givenUp, returnDates);
   }
 }

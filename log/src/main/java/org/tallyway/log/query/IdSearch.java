@@ -114,6 +114,7 @@ public record IdSearch(Questions questions, WorkingLanes working) {
         Questions.listed(pages, "payouts", Payout::read).stream()
             .collect(Collectors.toMap(Payout::id, payout -> payout)),
         Set.copyOf(Questions.listed(pages, BARRED, JsonValue::text)),
-        Set.copyOf(Questions.listed(pages, GIVEN_UP, JsonValue::text)));
+        Set.copyOf(Questions.listed(pages, GIVEN_UP, JsonValue::text)),
+        ReturnDates.read(pages));
   }
 }

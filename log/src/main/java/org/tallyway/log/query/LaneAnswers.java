@@ -103,7 +103,8 @@ public final class LaneAnswers {
     }
   }
 
-  private record Found(List<Stored> stored, List<String> givenUp) {}
+  private record Found(
+      List<Stored> stored, List<String> givenUp, Map<Long, DatedChange> lastChanges) {}
 
   private record Listed(List<Stored> stored, List<Long> givenUp, OptionalLong next) {}
 
@@ -208,9 +209,7 @@ public final class LaneAnswers {
               () ->
                   consult(
                       request,
-                      book ->
-                          new Booked<>(
-                              book.get(slots), book, method.equals(LOOK_UP) ? slots : List.of()),
+                      book -> booked(book, slots, method),
                       (store, booked) -> {
                         List<Stored> stored =
                             found(store, ids, places, booked.entries().iterator());
@@ -218,7 +217,8 @@ public final class LaneAnswers {
                             method.equals(LOOK_UP)
                                 ? withParticulars(store, stored, booked)
                                 : stored,
-                            givenUp(store, stored));
+                            givenUp(store, stored),
+                            booked.lastChanges());
                       },
                       found ->
                           withOutcomes(
@@ -229,6 +229,8 @@ public final class LaneAnswers {
                                       request,
                                       out -> {
                                         Json.writeList(out, "payouts", payouts, Payout::write);
+                                        ReturnDates.write(
+                                            out, found.stored(), payouts, found.lastChanges());
                                         Json.writeList(
                                             out,
                                             IdSearch.GIVEN_UP,
@@ -262,6 +264,13 @@ public final class LaneAnswers {
                         states -> answering.accept(states, whole),
                         () -> request.decline(UNREADABLE)),
                 world.loop()));
+  }
+
+  private static Booked<List<Optional<Tracked>>> booked(
+      StoredBook book, List<Long> slots, RpcMethod method) {
+    List<Optional<Tracked>> tracked = book.get(slots);
+    return new Booked<>(
+        tracked, book, method.equals(LOOK_UP) ? slots : ReturnDates.slotsAmong(tracked));
   }
 
   private void whenBarsLast(RpcRequest request, Runnable then) {

@@ -7,12 +7,14 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -59,6 +61,9 @@ public record RefLookUp(
     Notes notes,
     Calendar clock,
     Loop loop) {
+  /** A quiet lane reads the ledger's facts well within this time. */
+  private static final Duration TIME_TO_DATE = Duration.ofSeconds(2);
+
   /**
    * @param found empty if some lane did not answer
    * @param awaited those of their own ids for which earlier payouts wait
@@ -134,10 +139,38 @@ public record RefLookUp(
       List<Decision> followers, Purpose purpose, Duration toLook, Duration toReserve) {
     List<String> own = followers.stream().map(Decision::id).toList();
     boolean payouts = purpose == Purpose.PAYOUT;
-    return within(
-            toLook, followers, payouts ? lookToReserve(followers) : lookAfterNews(followers, own))
+    Supplier<CompletableFuture<Verdicts>> look =
+        () ->
+            within(
+                toLook,
+                followers,
+                payouts ? lookToReserve(followers) : lookAfterNews(followers, own));
+    return look.get()
+        .thenCompose(
+            first -> onceReturnsAreDated(first, look, loop.nanoTime() + TIME_TO_DATE.toNanos()))
         .thenCompose(
             alone -> within(toReserve, followers, reserveInTurn(followers, alone, payouts)));
+  }
+
+  private CompletableFuture<Verdicts> onceReturnsAreDated(
+      Verdicts last, Supplier<CompletableFuture<Verdicts>> look, long deadlineNanos) {
+    if (!last.each().contains(RefVerdict.Wait.RETURN_UNDATED)
+        || loop.nanoTime() - deadlineNanos >= 0) {
+      return CompletableFuture.completedFuture(last);
+    }
+    return afterNews()
+        .thenCompose(_ -> look.get())
+        .thenCompose(
+            next ->
+                next.found().isEmpty()
+                    ? CompletableFuture.completedFuture(last)
+                    : onceReturnsAreDated(next, look, deadlineNanos));
+  }
+
+  private CompletableFuture<?> afterNews() {
+    var later = new CompletableFuture<Boolean>();
+    loop.schedule(Questions.NEWS_ON_ITS_WAY, () -> later.complete(true));
+    return later;
   }
 
   /** Reserves for payouts that have just been logged, and goes on when its patience has ended. */
@@ -218,7 +251,15 @@ public record RefLookUp(
           i -> up < sources.get(i).size() ? sources.get(i).get(up) : null;
       done = done.thenCompose(_ -> reserve(Link.REF, source, followers, found, each, terms));
     }
-    return done.thenApply(_ -> new Verdicts(each, alone.found(), alone.awaited()));
+    return done.thenApply(
+        _ -> {
+          for (int i = 0; i < each.size(); i++) {
+            if (operator.isMirror(followers.get(i).bank())) {
+              each.set(i, RefRule.atMirror(each.get(i)));
+            }
+          }
+          return new Verdicts(each, alone.found(), alone.awaited());
+        });
   }
 
   /** Changes the verdict of each that does not get its part of the source given for its place. */
@@ -329,9 +370,7 @@ public record RefLookUp(
               if (!first.anyUnderWay()) {
                 return CompletableFuture.completedFuture(first);
               }
-              var later = new CompletableFuture<Boolean>();
-              loop.schedule(Questions.NEWS_ON_ITS_WAY, () -> later.complete(true));
-              return later.thenCompose(_ -> look(followers, beside));
+              return afterNews().thenCompose(_ -> look(followers, beside));
             });
   }
 
@@ -389,8 +428,12 @@ public record RefLookUp(
     if (follower.ref() == null || !asSuccessor.isUnopposed()) {
       return asSuccessor;
     }
-    RefVerdict verdict =
-        RefRule.judge(follower, named.apply(follower.ref()), formOf(follower.bank()));
+    Named first = named.apply(follower.ref());
+    if (RefRule.mayMakeUp(follower, first)
+        && wouldPrecedeReturn(follower, follower.ref(), found.orElseThrow())) {
+      return RefVerdict.Wait.RETURN_UNDATED;
+    }
+    RefVerdict verdict = RefRule.judge(follower, first, formOf(follower.bank()));
     Chain chain = found.orElse(FoundIds.NONE).chain();
     for (String id : chain.above(follower).stream().skip(1).toList()) {
       if (verdict instanceof RefVerdict.Go) {
@@ -405,6 +448,17 @@ public record RefLookUp(
       }
     }
     return asSuccessor.and(verdict);
+  }
+
+  /** One lane dates its rows in order. Two lanes' dates are only as near as their clocks. */
+  private boolean wouldPrecedeReturn(Decision follower, String ref, FoundIds found) {
+    Payout named = Objects.requireNonNull(found.payouts().get(ref));
+    Long datedAtMs = found.returnDates().get(named.id());
+    return datedAtMs != null
+        && datedAtMs > clock.reachedMillis()
+        && (datedAtMs == FoundIds.NOT_YET
+            || named.lane()
+                != questions.search().working().laneOf(Decision.hashOfId(follower.id())));
   }
 
   private AccountForm formOf(String bank) {

@@ -6,6 +6,8 @@ import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.ReasonOption;
 import org.tallyway.client.brakes.Stop;
 import org.tallyway.client.control.LogControls;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.runtime.json.Codes;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -14,16 +16,13 @@ import picocli.CommandLine.Option;
 @Command(
     name = "stop",
     description = {
-      "Hold back every new payment to one worker or account.",
-      "Each is logged, and waits for a person. That includes the rows of approved batches."
+      "Hold back every payment to one worker or account.",
+      "Each waits for a person. Any that has left already is named."
     },
     footer = {"  tallyway stop --worker w-48211 --reason INC-2041", "  tallyway stop --list"})
 public final class StopCommand extends ControlCommand {
   static final class Whom {
-    @Option(
-        names = "--worker",
-        paramLabel = "WORKER",
-        description = "Exactly as decisions name it.")
+    @Option(names = "--worker", paramLabel = "WORKER", description = "As decisions name it.")
     @Nullable String worker;
 
     @Option(names = "--account", paramLabel = "ACCOUNT", description = "At every bank.")
@@ -51,14 +50,36 @@ public final class StopCommand extends ControlCommand {
             ? Stop.Subject.account(whom.account)
             : Stop.Subject.worker(String.valueOf(whom.worker));
     // Someone in a hurry must not be sent back for a reason.
-    Stop stop =
-        log.stop(subject, expiry.time(), reason.text().isBlank() ? "none given" : reason.text());
-    print(stop, Stop::write, "Stopped: " + describe(stop));
-    err()
-        .printf(
-            "What is already on its way to a bank may still leave. To list all that is unsent: tallyway search %s --outcome not_sent%n",
-            subject.isAccount() ? "--bank BANK --account ACCOUNT" : "--worker WORKER");
+    Stop.InForce answer =
+        log.stopAndName(
+            subject, expiry.time(), reason.text().isBlank() ? "none given" : reason.text());
+    print(answer, Stop.InForce::write, "Stopped: " + describe(answer.stop()));
+    answer
+        .notHeldBack()
+        .ifPresentOrElse(
+            this::name,
+            () ->
+                err()
+                    .println(
+                        "Until the upgrade is finished, what is on its way to a bank may still leave. Find it with `tallyway search`."));
     return Exit.DONE;
+  }
+
+  private void name(Stop.NotHeldBack left) {
+    if (left.count() > 0) {
+      err().printf("Not held back, and so to be cancelled or recalled: %s%n", left.count());
+      left.first()
+          .forEach(
+              each ->
+                  err()
+                      .printf(
+                          "  %s  %s  %s%n",
+                          each.reference(),
+                          each.outcome() == PaymentOutcome.NOT_SENT
+                              ? "whole receipt given"
+                              : Codes.of(each.outcome()),
+                          each.id()));
+    }
   }
 
   private static String describe(Stop stop) {

@@ -2,11 +2,17 @@ package org.tallyway.client.brakes;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
+import org.tallyway.protocol.decision.PaymentOutcome;
+import org.tallyway.runtime.json.Codes;
+import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 
 /**
- * An order that the log hold back every new payment to one worker or account.
+ * An order that the log hold back every payment to one worker or account.
  *
  * @param expiresAtMs when it ends by itself, if it does
  */
@@ -39,6 +45,87 @@ public record Stop(
 
     public void writeFields(JsonGenerator out) throws IOException {
       out.writeStringField(kind(), name);
+    }
+  }
+
+  /**
+   * A payout that a stop could not hold back.
+   *
+   * @param id empty text for a caller who may not read payouts
+   * @param outcome {@code NOT_SENT} if someone holds its whole receipt, and {@code UNKNOWN} if the
+   *     ledger has not confirmed that the log's last try is refused
+   */
+  public record Named(String id, String reference, PaymentOutcome outcome) {
+    static Named read(JsonValue json) {
+      return new Named(
+          json.has("id") ? json.text("id") : "",
+          json.text("reference"),
+          PaymentOutcome.of(json.text("outcome")));
+    }
+
+    static void write(JsonGenerator out, Named payout) throws IOException {
+      out.writeStartObject();
+      if (!payout.id.isEmpty()) {
+        out.writeStringField("id", payout.id);
+      }
+      out.writeStringField("reference", payout.reference);
+      out.writeStringField("outcome", Codes.of(payout.outcome));
+      out.writeEndObject();
+    }
+  }
+
+  /**
+   * All that a stop covers and that may still be paid.
+   *
+   * @param first up to 500 of each lane
+   */
+  public record NotHeldBack(long count, List<Named> first) {
+    public static final NotHeldBack NONE = new NotHeldBack(0, List.of());
+    private static final String COUNT = "not_held_back";
+
+    public static Optional<NotHeldBack> in(JsonValue json) {
+      return json.has(COUNT)
+          ? Optional.of(new NotHeldBack(json.number(COUNT), json.list("payouts", Named::read)))
+          : Optional.empty();
+    }
+
+    public NotHeldBack plus(NotHeldBack more) {
+      return new NotHeldBack(
+          count + more.count, Stream.concat(first.stream(), more.first.stream()).toList());
+    }
+
+    public NotHeldBack withoutIds() {
+      return new NotHeldBack(
+          count, first.stream().map(each -> new Named("", each.reference, each.outcome)).toList());
+    }
+
+    public void writeFields(JsonGenerator out) throws IOException {
+      out.writeNumberField(COUNT, count);
+      Json.writeList(out, "payouts", first, Named::write);
+    }
+  }
+
+  /**
+   * The answer to an order.
+   *
+   * @param notHeldBack empty until an upgrade from release 0.5.0 is finished
+   */
+  public record InForce(Stop stop, Optional<NotHeldBack> notHeldBack) {
+    public static InForce read(JsonValue json) {
+      return new InForce(Stop.read(json), NotHeldBack.in(json));
+    }
+
+    public static void write(JsonGenerator out, InForce answer) throws IOException {
+      out.writeStartObject();
+      answer.writeFields(out);
+      out.writeEndObject();
+    }
+
+    public void writeFields(JsonGenerator out) throws IOException {
+      stop.writeFields(out);
+      if (notHeldBack.isPresent()) {
+        notHeldBack.get().writeFields(out);
+      }
     }
   }
 

@@ -110,9 +110,14 @@ public final class LogControls {
     delete(Freeze.PATH, id, reason);
   }
 
-  /** Returns once every lane holds back new payments to the subject. A repeat is another stop. */
+  /** As {@link #stopAndName}, for a caller who needs only the stop. */
   public Stop stop(Stop.Subject subject, Optional<Instant> until, String reason) {
-    return Stop.read(
+    return stopAndName(subject, until, reason).stop();
+  }
+
+  /** Returns once no payment to the subject can leave but those that it names. Safe to repeat. */
+  public Stop.InForce stopAndName(Stop.Subject subject, Optional<Instant> until, String reason) {
+    return Stop.InForce.read(
         post(
             Stop.PATH,
             reason,

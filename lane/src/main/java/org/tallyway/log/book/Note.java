@@ -49,7 +49,12 @@ public record Note(long slot, PaymentOutcome outcome, Next next, Remarks remarks
     /** Its cancellation has not ended, and it is never sent again. */
     CANCEL,
     /** It was stopped for its {@code ref}, which now lets it go. That ends no listing. */
-    GO_ON
+    GO_ON,
+    /**
+     * As {@link #STOP}, because a stop covers it. It is listed as over a limit once it is known to
+     * be unsent, even if the stop has ended by then. It needs peer version 6.
+     */
+    HOLD_BACK
   }
 
   public Note(long slot, PaymentOutcome outcome, Next next) {

@@ -79,6 +79,9 @@ final class Page implements Wire {
   /** The unfinished slots that were cancelled by their ids. */
   private final BitSet cancelling = new BitSet();
 
+  /** The unfinished slots that a stop has caught, and that nobody has resumed. */
+  private final BitSet heldBack = new BitSet();
+
   private int used;
   private long loggedUtcMs;
 
@@ -132,6 +135,9 @@ final class Page implements Wire {
       if (in.remaining() > 0) {
         page.cancelling.or(Offsets.decode(in));
       }
+      if (in.remaining() > 0) {
+        page.heldBack.or(Offsets.decode(in));
+      }
     }
     return page;
   }
@@ -157,7 +163,8 @@ final class Page implements Wire {
     }
     out.number(remarks.size());
     remarks.forEach((at, given) -> out.number(at).put(given));
-    boolean braked = !uncleared.isEmpty() || !batches.isEmpty() || !cancelling.isEmpty();
+    boolean ordered = !cancelling.isEmpty() || !heldBack.isEmpty();
+    boolean braked = ordered || !uncleared.isEmpty() || !batches.isEmpty();
     boolean flagged = braked || !plain.isEmpty() || !executed.isEmpty();
     if (flagged || !early.isEmpty()) {
       Change.encodeAll(out, List.copyOf(early.values()));
@@ -173,8 +180,11 @@ final class Page implements Wire {
       out.number(batches.size());
       batches.forEach((name, slots) -> Offsets.encode(out.text(name), slots));
     }
-    if (!cancelling.isEmpty()) {
+    if (ordered) {
       Offsets.encode(out, cancelling);
+    }
+    if (!heldBack.isEmpty()) {
+      Offsets.encode(out, heldBack);
     }
   }
 
@@ -334,7 +344,8 @@ final class Page implements Wire {
           var counts = new BatchCounts();
           for (int at = slots.nextSetBit(0); at >= 0; at = slots.nextSetBit(at + 1)) {
             boolean awaiting = isAwaiting(at);
-            counts.count(outcome(at), awaiting, !awaiting && isHeld(at));
+            boolean caught = heldBack.get(at) && tracked(at).isOverLimit();
+            counts.count(outcome(at), awaiting, caught || (!awaiting && isHeld(at)));
           }
           counts.noteReleased(slots.intersects(released) ? releasedUtcMs : 0);
           all.put(name, counts);
@@ -376,7 +387,7 @@ final class Page implements Wire {
       case NO_CHANGE, DOUBT, TURN, WITNESS -> {}
       case CANCEL -> cancelling.set(at);
       case GO_ON -> {
-        if (stage(at) == Stage.STOPPED && remarks(at).reason().isEmpty()) {
+        if (stage(at) == Stage.STOPPED && remarks(at).reason().isEmpty() && !heldBack.get(at)) {
           flag(at, 0, STOPPED);
           markedUtcMs.remove(at);
         }
@@ -384,10 +395,15 @@ final class Page implements Wire {
       case CARRY -> flag(at, HANDED_BACK, AWAITS_REF);
       case HURRY -> flag(at, HANDED_BACK | URGENT, AWAITS_REF);
       case STOP -> flag(at, STOPPED, 0);
+      case HOLD_BACK -> {
+        flag(at, STOPPED, 0);
+        heldBack.set(at);
+      }
       case AWAIT_REF -> flag(at, HANDED_BACK | AWAITS_REF, 0);
       case RESUME -> {
         if (tracked(at).isResumable()) {
           flag(at, HANDED_BACK, STOPPED | AWAITS_REF);
+          heldBack.clear(at);
           uncleared.clear(at);
           sinceUtcMs.put(at, utcMs);
           markedUtcMs.remove(at);
@@ -454,6 +470,7 @@ final class Page implements Wire {
     states[at] = (byte) ((states[at] & ASKED) | outcome.ordinal());
     plain.clear(at);
     cancelling.clear(at);
+    heldBack.clear(at);
     executed.clear(at);
     forget(sinceUtcMs, at);
     forget(markedUtcMs, at);
@@ -641,6 +658,7 @@ final class Page implements Wire {
         has(at, ASKED),
         has(at, HANDED_BACK),
         has(at, STOPPED),
+        heldBack.get(at),
         has(at, AWAITS_REF),
         uncleared.get(at) || (inCancelledBatch.get(at) && outcome(at) == PaymentOutcome.NOT_SENT),
         !uncleared.get(at) && (inCancelledBatch.get(at) || cancelling.get(at)),

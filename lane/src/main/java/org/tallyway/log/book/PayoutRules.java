@@ -51,7 +51,11 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
 
   /** Whether only a stop bars it, of which no person has been told. */
   public boolean mayGoOn(Tracked payout) {
-    return payout.stopped() && !payout.needsPerson() && !payout.cancelling() && !isTooOld(payout);
+    return payout.stopped()
+        && !payout.heldBack()
+        && !payout.needsPerson()
+        && !payout.cancelling()
+        && !isTooOld(payout);
   }
 
   /** Until it reaches its age limit. */
@@ -214,6 +218,8 @@ public record PayoutRules(Calendar clock, Duration firstTry, Duration maxAge) {
   private WaitReason whyUnsent(Tracked had, PaymentOutcome heard) {
     if (heard == PaymentOutcome.UNKNOWN) {
       return WaitReason.UNKNOWN;
+    } else if (had.heldBack()) {
+      return WaitReason.OVER_LIMIT;
     } else if (had.awaitsRef()) {
       return WaitReason.AWAITING_REF;
     }

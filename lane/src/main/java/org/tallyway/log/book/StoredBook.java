@@ -69,6 +69,15 @@ public final class StoredBook {
     return open(fromSlot, listing -> listing.length == 0, wanted.and(Tracked::needsPerson), limit);
   }
 
+  /** The same for those that are cleared, and have not ended. */
+  public Found cleared(long fromSlot, int limit) {
+    return open(
+        fromSlot,
+        listing -> listing.length == 0,
+        each -> !each.isFinished() && !each.withheld(),
+        limit);
+  }
+
   public BatchIndex batches() {
     return new BatchIndex(store);
   }

@@ -16,6 +16,7 @@ import org.tallyway.spend.OutcomeRule;
  * @param remarks their reason is the one record of whether it needs a person
  * @param handedBack whether the node that first carried it has given up
  * @param stopped whether the log sends it no more
+ * @param heldBack whether a stop of its worker or account is why
  * @param withheld whether it is not cleared, or is unsent in a cancelled batch. It is then never
  *     sent, and no answer has its receipt's private part.
  * @param cancelling whether it was cleared, and it or its batch has been cancelled. Only the ledger
@@ -34,6 +35,7 @@ public record Tracked(
     boolean asked,
     boolean handedBack,
     boolean stopped,
+    boolean heldBack,
     boolean awaitsRef,
     boolean withheld,
     boolean cancelling,
@@ -74,6 +76,7 @@ public record Tracked(
         asked,
         handedBack,
         stopped,
+        heldBack,
         awaitsRef,
         withheld,
         cancelling,

@@ -16,6 +16,7 @@ import org.tallyway.log.book.AmountCipher;
 import org.tallyway.log.book.AmountKeys;
 import org.tallyway.log.book.Book;
 import org.tallyway.log.book.StoredBook;
+import org.tallyway.log.clearing.Stops;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.log.store.LaneStores;
 import org.tallyway.replication.Outcome;
@@ -261,6 +262,11 @@ public final class Lane {
   /** The terms of the machine that was opened last, even while the replica is not serving. */
   public Optional<Terms> newestTerms() {
     return Optional.ofNullable(newest).map(LaneMachine::terms);
+  }
+
+  /** Its stops, on the same terms. */
+  public Optional<Stops> newestStops() {
+    return Optional.ofNullable(newest).map(machine -> machine.clearing().stops());
   }
 
   /** How many accounts have a sealed entry, or 0 while there is no machine. */

@@ -1,30 +1,36 @@
 package org.tallyway.log.brakes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.tallyway.client.brakes.Stop;
 import org.tallyway.client.brakes.Stop.Subject;
 import org.tallyway.log.book.AmountCipher;
+import org.tallyway.log.book.Calendar;
 import org.tallyway.log.callers.Acts;
 import org.tallyway.log.callers.SettingsExchange;
 import org.tallyway.log.clearing.Stops;
+import org.tallyway.log.link.PayoutWorld;
+import org.tallyway.log.state.Banks;
 import org.tallyway.log.state.Lane;
+import org.tallyway.log.state.Operator;
+import org.tallyway.log.state.Terms;
 import org.tallyway.protocol.crypto.Domain;
-import org.tallyway.protocol.decision.Decision;
-import org.tallyway.protocol.decision.Ibans;
+import org.tallyway.protocol.decision.AccountForm;
+import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.wire.Bytes;
-import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.http.Caller;
 import org.tallyway.runtime.http.Exchange;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.Routes;
 import org.tallyway.runtime.http.Routes.Access;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.http.Scope;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
@@ -42,12 +48,24 @@ public final class StopRoutes {
   private record Reading(Settings settings, Stops stops) {}
 
   private final Lane lane;
+  private final Operator operator;
+  private final Calendar clock;
   private final SettingsExchange settings;
   private final Batches batches;
   private final Acts acts;
+  private final StopAnswers answers;
   private volatile Optional<Reading> lastReading = Optional.empty();
 
-  public StopRoutes(Lane lane, SettingsExchange settings, Batches batches, Acts acts) {
+  public StopRoutes(
+      Lane lane,
+      PayoutWorld world,
+      SettingsExchange settings,
+      Batches batches,
+      Acts acts,
+      StopAnswers answers) {
+    operator = world.operator();
+    clock = world.rules().clock();
+    this.answers = answers;
     this.lane = lane;
     this.settings = settings;
     this.batches = batches;
@@ -61,22 +79,72 @@ public final class StopRoutes {
   }
 
   private void order(Exchange call) {
-    Stop stop = stopIn(call);
+    Stop asked = stopIn(call);
     AmountCipher cipher = lane.amountCipher().orElseThrow(StopRoutes::keyMissing);
     Caller caller = call.caller();
-    CompletableFuture<Map<String, Bytes>> recorded =
+    CompletableFuture<Stop> recorded =
         current()
             .thenCompose(
                 stops -> {
-                  makeRoom(stops);
-                  return acts.record(caller, "stop", stop.reason(), detailsOf(stop));
-                })
-            .thenApply(_ -> Stops.ordering(stop, cipher));
+                  Stop stop = named(asked, stops, cipher);
+                  if (stops.unlifted(stop.id()).isEmpty()) {
+                    makeRoom(stops);
+                  }
+                  return acts.record(caller, "stop", stop.reason(), detailsOf(stop))
+                      .thenApply(_ -> stop);
+                });
+    // A repeat is written again, so that it outlasts an earlier order to lift whose fate is
+    // unknown.
     call.after(
-        everywhere(recorded, "The stop is ordered"),
-        _ -> call.respond(Response.json(stop::writeFields)));
+        everywhere(recorded.thenApply(stop -> Stops.ordering(stop, cipher)), "The stop is ordered")
+            .thenCompose(_ -> inForce(recorded.join(), caller)),
+        answer -> call.respond(Response.json(answer::writeFields)));
   }
 
+  private CompletableFuture<Stop.InForce> inForce(Stop stop, Caller caller) {
+    return SameRelease.isFinished()
+        ? answers
+            .notHeldBackBy(stop.id())
+            .thenApply(
+                left ->
+                    new Stop.InForce(
+                        stop, Optional.of(caller.has(Scope.READ) ? left : left.withoutIds())))
+        : CompletableFuture.completedFuture(new Stop.InForce(stop, Optional.empty()));
+  }
+
+  /** Every node gives a repeat of an order the same id, until that stop has ended. */
+  private Stop named(Stop asked, Stops stops, AmountCipher cipher) {
+    String id =
+        idsOf(asked, cipher).filter(each -> !stops.hasEnded(each, clock)).findFirst().orElseThrow();
+    Stop first = stops.unlifted(id).orElse(asked);
+    return new Stop(
+        id,
+        asked.subject(),
+        asked.reason(),
+        asked.caller(),
+        first.atMs(),
+        (first.endsAtMs() > asked.endsAtMs() ? first : asked).expiresAtMs());
+  }
+
+  /**
+   * Those that like orders take in turn. They are not encrypted, so they must not give the name
+   * away.
+   */
+  private static Stream<String> idsOf(Stop asked, AmountCipher cipher) {
+    return LongStream.iterate(0, turn -> turn + 1)
+        .mapToObj(
+            turn ->
+                cipher.encrypt(
+                    out ->
+                        out.text(asked.subject().kind())
+                            .text(asked.subject().name())
+                            .text(asked.caller())
+                            .text(asked.reason())
+                            .number(turn)))
+        .map(order -> Domain.FREEZES.hash(order.toBytes()).hex().substring(0, ID_DIGITS));
+  }
+
+  /** It has no id yet. */
   private Stop stopIn(Exchange call) {
     JsonValue asked =
         call.json().only(Set.of(Subject.WORKER, Subject.ACCOUNT, Stop.EXPIRES, Act.REASON));
@@ -84,59 +152,45 @@ public final class StopRoutes {
       throw Problem.badRequest("Give either a 'worker' or an 'account'.");
     }
     Subject subject = Subject.read(asked);
-    requireUsable(subject);
+    StopSubjects.requireUsable(subject, accountForms());
     String reason = Act.reason(asked.get(Act.REASON));
     if (reason.isBlank()) {
       throw Problem.badRequest("Give a 'reason', for whoever must decide to lift the stop.");
     }
-    long now = nowMs();
+
     OptionalLong until =
         asked.has(Stop.EXPIRES)
             ? OptionalLong.of(asked.number(Stop.EXPIRES))
             : OptionalLong.empty();
-    if (until.orElse(Long.MAX_VALUE) <= now) {
+    if (until.orElse(Long.MAX_VALUE) <= clock.reachedMillis()) {
       throw Problem.badRequest("'expires_at_ms' has passed. It counts milliseconds since 1970.");
     }
-    byte[] unique =
-        new Encoder()
-            .text(subject.name())
-            .text(call.caller().name())
-            .i64(now)
-            .i64(batches.loop().nanoTime())
-            .toArray();
-    String id = Domain.FREEZES.hash(unique).hex().substring(0, ID_DIGITS);
-    return new Stop(id, subject, reason, call.caller().name(), now, until);
+    return new Stop("", subject, reason, call.caller().name(), clock.millis(), until);
   }
 
-  /** A name that no decision can have would stop nothing, and pass for success. */
-  private static void requireUsable(Subject subject) {
-    String name = subject.name();
-    if (name.getBytes(UTF_8).length > Decision.MAX_ID_BYTES
-        || name.chars().anyMatch(Character::isISOControl)
-        || (subject.isAccount() ? Stops.plain(name) : name).isEmpty()) {
-      throw Problem.badRequest("No decision can have that '" + subject.kind() + "'.");
-    }
-    Optional<String> slip = subject.isAccount() ? slipIn(name.strip()) : Optional.empty();
-    if (slip.isPresent()) {
-      throw Problem.badRequest("Nothing is stopped, since " + slip.get() + ".");
-    }
-  }
-
-  /** One word may be a bank's own token, which only looks like an IBAN once it is made plain. */
-  private static Optional<String> slipIn(String account) {
-    return Ibans.faultOf(Stops.plain(account))
-        .filter(_ -> account.contains(" ") || Ibans.faultOf(account).isPresent());
+  /** Both the lane's and this node's, since one may be about to replace the other. */
+  private List<AccountForm> accountForms() {
+    Banks banks = operator.banksNow();
+    Terms terms = lane.newestTerms().orElse(Terms.NONE);
+    return banks.names().stream()
+        .flatMap(
+            bank ->
+                Stream.concat(
+                    Stream.of(banks.formUnder(terms.of(bank))),
+                    banks.key(bank).map(BankKey::accounts).stream()))
+        .distinct()
+        .toList();
   }
 
   private void makeRoom(Stops stops) {
-    if (stops.standing(nowMs()).size() >= MOST_STANDING) {
+    if (stops.standing(clock).size() >= MOST_STANDING) {
       throw new Problem(
           409,
           "conflict",
           MOST_STANDING
               + " stops stand already, so this one is not ordered. Lift some, or freeze.");
     }
-    Settings forgetting = stops.strikingOff(nowMs());
+    Settings forgetting = stops.strikingOff(clock);
     if (!forgetting.isEmpty()) {
       var _ = settings.spread(forgetting);
     }
@@ -151,7 +205,7 @@ public final class StopRoutes {
         stops ->
             call.respond(
                 Response.json(
-                    out -> Json.writeList(out, "stops", stops.standing(nowMs()), Stop::write))));
+                    out -> Json.writeList(out, "stops", stops.standing(clock), Stop::write))));
   }
 
   private void lift(Exchange call) {
@@ -173,7 +227,7 @@ public final class StopRoutes {
                                   .thenRun(() -> {}))
                       .orElse(CompletableFuture.completedFuture(null));
                 })
-            .thenApply(_ -> Stops.lifting(id, nowMs()));
+            .thenApply(_ -> Stops.lifting(id, clock.millis()));
     call.after(
         everywhere(recorded, "The stop is lifted"),
         _ -> call.respond(Response.json(out -> out.writeStringField("id", id))));
@@ -215,9 +269,5 @@ public final class StopRoutes {
 
   private static Problem keyMissing() {
     return Problem.unavailable("This node has yet to get its lane's keys. Ask another.");
-  }
-
-  private long nowMs() {
-    return batches.clock().millis();
   }
 }

@@ -2,12 +2,12 @@ package org.tallyway.log.callers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.time.InstantSource;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.tallyway.client.control.NamedToken;
+import org.tallyway.log.book.Calendar;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.Sha256;
 import org.tallyway.protocol.wire.Bytes;
@@ -51,10 +51,10 @@ final class NamedCallers {
   private record Read(Settings from, Map<Hash, NamedToken> byHash) {}
 
   private final SettingsExchange settings;
-  private final InstantSource clock;
+  private final Calendar clock;
   private volatile Read read = new Read(Settings.NONE, Map.of());
 
-  NamedCallers(SettingsExchange settings, InstantSource clock) {
+  NamedCallers(SettingsExchange settings, Calendar clock) {
     this.settings = settings;
     this.clock = clock;
   }
@@ -93,8 +93,13 @@ final class NamedCallers {
     }
     boolean current = settings.isCurrent();
     NamedToken token = byHash().get(hashOf(secret));
-    if (token != null && !token.isValidAt(token.expiresAtMs() == 0 ? 0 : clock.millis())) {
+    boolean expires = token != null && token.expiresAtMs() != 0;
+    // One fast clock must not end a token for good, and one slow clock must not prolong it.
+    if (token != null && !token.isValidAt(expires ? clock.reachedMillis() : 0)) {
       return Optional.empty();
+    } else if (token != null && expires && !token.isValidAt(clock.millis())) {
+      throw Problem.unavailable(
+          "This node cannot tell whether the token has expired; ask another.");
     } else if (!current) {
       throw Problem.unavailable(
           "This node has not heard lately which tokens are valid; ask another.");

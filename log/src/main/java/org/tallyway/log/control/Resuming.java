@@ -18,9 +18,9 @@ import org.tallyway.log.book.DatedChange;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
-import org.tallyway.log.clearing.Stops;
 import org.tallyway.log.lanes.BoundedReads;
 import org.tallyway.log.lanes.Leaders;
+import org.tallyway.log.link.Gate;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.Parking;
 import org.tallyway.log.link.PayoutWorld;
@@ -212,17 +212,9 @@ public final class Resuming {
     return new Chosen(slots, free.size() - slots.size(), found.items().size() - free.size());
   }
 
-  /** One that cannot be read cannot be paid either. */
   private boolean isStopped(Tracked payout, StoredReceipts stored) {
-    Optional<Stops> stops = lane.machine().map(machine -> machine.clearing().stops());
-    if (payout.isFinished() || stops.filter(its -> its.mark() == 0).isPresent()) {
-      return false;
-    }
-    long nowMs = world.rules().clock().millis();
-    return stored
-        .unlessDamaged(() -> stored.body(payout.slot()))
-        .filter(body -> stops.map(its -> its.cover(body.decrypt(), nowMs)).orElse(true))
-        .isPresent();
+    return !payout.isFinished()
+        && new Gate(lane, world.rules().clock()).covers(() -> stored.decision(payout.slot()));
   }
 
   private CompletableFuture<Boolean> unparkAndEnter(List<Long> slots, List<Note> news) {

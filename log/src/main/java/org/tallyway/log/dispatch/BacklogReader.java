@@ -226,9 +226,7 @@ final class BacklogReader implements Errand {
     advance(read.next().orElse(0), back);
     boolean more = read.next().isPresent();
     // This process may have stood still since it read them.
-    List<Due> due =
-        new StopSifting(leading)
-            .mayGo(read.due().stream().filter(each -> isDue(each.payout())).toList());
+    List<Due> due = read.due().stream().filter(each -> isDue(each.payout())).toList();
     roomMade = new CompletableFuture<>();
     CompletableFuture<Step> step =
         roomMade.thenApply(

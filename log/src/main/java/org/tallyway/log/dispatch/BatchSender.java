@@ -15,6 +15,7 @@ import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.BatchCounts.Unsent;
 import org.tallyway.log.book.BatchStanding;
+import org.tallyway.log.book.Calendar;
 import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
 import org.tallyway.log.brakes.CurrentClearing;
@@ -42,8 +43,8 @@ final class BatchSender {
 
   /** A payout as the disk has it. One that is left to the backlog has nothing to pay. */
   private record Row(Optional<Payable> payable, Optional<Decision> decision, Release.Row release) {
-    Release.Row under(Stops stops, long nowMs) {
-      return decision.filter(its -> stops.cover(its, nowMs)).isPresent()
+    Release.Row under(Stops stops, Calendar clock) {
+      return decision.filter(its -> stops.cover(its, clock)).isPresent()
           ? new Release.Row(release.slot(), release.bank(), Amount.STOPPED, release.inHand())
           : release;
     }
@@ -156,8 +157,8 @@ final class BatchSender {
     }
     long since = ageFrom(batch);
     List<Long> slots = rows.stream().map(row -> row.release.slot()).toList();
-    long now = world.rules().clock().millis();
-    List<Release.Row> judged = rows.stream().map(row -> row.under(before.stops, now)).toList();
+    List<Release.Row> judged =
+        rows.stream().map(row -> row.under(before.stops, world.rules().clock())).toList();
     var release = Release.of(before.steps, since, judged, cipher.get());
     // What a limit stops is dated by the book's time, which stands still on a quiet lane.
     return notes

@@ -1,7 +1,10 @@
 package org.tallyway.log.dispatch;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
+import org.tallyway.client.brakes.Stop;
 import org.tallyway.log.brakes.CurrentClearing;
 import org.tallyway.log.lanes.Barring;
 import org.tallyway.log.link.AwaitedFacts;
@@ -16,8 +19,12 @@ import org.tallyway.runtime.metrics.Metrics;
  * All that takes a lane's payouts from their slots to their outcomes.
  *
  * @param queues also gives the size of each group in the book
+ * @param notHeldBackBy see {@link StopSweep#notHeldBackBy}
  */
-public record Dispatch(OpenPayouts open, Errands queues) {
+public record Dispatch(
+    OpenPayouts open,
+    Errands queues,
+    Function<String, CompletableFuture<Optional<Stop.NotHeldBack>>> notHeldBackBy) {
   /**
    * @param bulkRoom how many bulk payouts the gateways may have yet to take, beside any cash-outs
    */
@@ -30,8 +37,10 @@ public record Dispatch(OpenPayouts open, Errands queues) {
       IntSupplier bulkRoom,
       Metrics metrics) {
     Lane lane = barring.lane();
+    var sweep = new StopSweep(world, lane, notes);
     var open =
-        new OpenPayouts(world, lane.number(), notes, awaited, refs, bulkRoom, metrics.slowSteps());
+        new OpenPayouts(
+            world, lane.number(), notes, awaited, refs, sweep, bulkRoom, metrics.slowSteps());
     var leading = new Leading(world, lane, notes, refs, open, new StoredBatches());
     var facts =
         new FactFollower(
@@ -46,6 +55,6 @@ public record Dispatch(OpenPayouts open, Errands queues) {
     var clearing = CurrentClearing.of(barring);
     new BatchSender(world, clearing, open, notes).start();
     new Canceller(world, lane).start(clearing);
-    return new Dispatch(open, errands);
+    return new Dispatch(open, errands, sweep::notHeldBackBy);
   }
 }

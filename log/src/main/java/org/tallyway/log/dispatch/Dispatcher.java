@@ -19,9 +19,11 @@ import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.Note;
+import org.tallyway.log.clearing.Stops;
 import org.tallyway.log.link.Delivered;
 import org.tallyway.log.link.Frame;
 import org.tallyway.log.link.FrameListener;
+import org.tallyway.log.link.Gate;
 import org.tallyway.log.link.GatewayLink;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.Parking;
@@ -69,6 +71,8 @@ final class Dispatcher {
   private final int lane;
   private final Notes notes;
   private final RefLookUp refs;
+  private final Gate gate;
+  private final StopSweep sweep;
   private final IntSupplier bulkRoom;
   private final SlowSteps slow;
   private final SlotTable<OpenPayout> table;
@@ -111,6 +115,7 @@ final class Dispatcher {
       int lane,
       Notes notes,
       RefLookUp refs,
+      StopSweep sweep,
       IntSupplier bulkRoom,
       SlowSteps slow,
       SlotTable<OpenPayout> table) {
@@ -118,6 +123,8 @@ final class Dispatcher {
     this.lane = lane;
     this.notes = notes;
     this.refs = refs;
+    this.sweep = sweep;
+    gate = new Gate(refs.lane(), world.rules().clock());
     this.bulkRoom = bulkRoom;
     this.slow = slow;
     this.table = table;
@@ -134,7 +141,12 @@ final class Dispatcher {
     return new OpenPayout.Call(waiter, told);
   }
 
-  void begin(OpenPayout row, NextStep first) {
+  /** It is compared while its decision is at hand, which spares its tries a decryption. */
+  void begin(OpenPayout row, Decision decision, NextStep first) {
+    Stops stops = gate.stops();
+    if (!stops.cover(decision, gate.clock())) {
+      row.passedStops = stops.mark();
+    }
     if (untaken++ == 0) {
       progressAt = row.openedAt;
     }
@@ -311,11 +323,12 @@ final class Dispatcher {
   private void send(LeafBatch batch, List<OpenPayout> rows, Priority priority) {
     Optional<SignedBatch> signed = batch.signed(world.operator());
     var sent = new Sent(batch, loop.nanoTime());
+    Stops stops = gate.stops();
     var positions = new BitSet();
     long leftNanos = Long.MAX_VALUE;
     for (OpenPayout row : rows) {
       // This process may have stood still since the row fell due.
-      if (signed.isEmpty() || !row.mayGoOn(sent.at)) {
+      if (signed.isEmpty() || !row.mayGoOn(sent.at) || !passes(row, stops)) {
         end(row);
       } else {
         int position = (int) (row.slot - sent.firstSlot);
@@ -337,6 +350,22 @@ final class Dispatcher {
               signed.orElseThrow(), positions, at -> sent.row(at).body, at -> sent.row(at).bank);
       link().send(frame, priority, Duration.ofNanos(leftNanos), sent);
     }
+  }
+
+  /** Every try of every payout comes by here, whoever opened it. */
+  private boolean passes(OpenPayout row, Stops stops) {
+    if (row.passedStops == stops.mark()) {
+      return true;
+    }
+    Decision decision = row.body.decrypt();
+    if (stops.cover(decision, gate.clock())) {
+      if (gate.isSure()) {
+        sweep.hold(row.slot, decision);
+      }
+      return false;
+    }
+    row.passedStops = stops.mark();
+    return true;
   }
 
   /** The rows of one frame, by position, until each has its answer. */
@@ -459,7 +488,7 @@ final class Dispatcher {
     take(row, step);
   }
 
-  private interface Question {
+  interface Question {
     void ask(Loop loop, List<SlotId> slots, Consumer<List<PaymentReport>> done);
   }
 

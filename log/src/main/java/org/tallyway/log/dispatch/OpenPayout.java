@@ -63,6 +63,9 @@ final class OpenPayout {
 
   int tries;
 
+  /** The mark of the last stops that did not cover it. */
+  long passedStops = -1;
+
   /** Whether a repeat may have its receipt with no look at the book. */
   boolean takesRepeats;
 

@@ -56,12 +56,13 @@ public final class OpenPayouts {
       Notes notes,
       AwaitedFacts awaited,
       RefLookUp refs,
+      StopSweep sweep,
       IntSupplier bulkRoom,
       SlowSteps slow) {
     this.world = world;
     this.awaited = awaited;
     loop = world.dispatchLoop();
-    dispatcher = new Dispatcher(world, lane, notes, refs, bulkRoom, slow, rows);
+    dispatcher = new Dispatcher(world, lane, notes, refs, sweep, bulkRoom, slow, rows);
     notes.beforeCancelling(slots -> loop.execute(() -> noteCancelled(slots)));
   }
 
@@ -189,7 +190,8 @@ public final class OpenPayouts {
     }
     int limit = world.inHandLimit();
     int room = offer.priority == Priority.INSTANT ? limit : limit - limit / 4;
-    dispatcher.begin(row, rows.size() <= room ? first : NextStep.END);
+    dispatcher.begin(
+        row, offer.payouts.get(index).decision(), rows.size() <= room ? first : NextStep.END);
   }
 
   private void rejoin(OpenPayout row, Offer offer, int index) {

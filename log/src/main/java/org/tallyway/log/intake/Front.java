@@ -14,6 +14,7 @@ import org.tallyway.log.lanes.Barring;
 import org.tallyway.log.lanes.EarlierLanes;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
+import org.tallyway.log.link.Gate;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.query.LaneAnswers;
 import org.tallyway.log.refs.FirstReceipts;
@@ -73,6 +74,7 @@ public final class Front {
         new Round.World(
             lane,
             world.operator(),
+            new Gate(lane, world.rules().clock()),
             parts.earlier(),
             new Screening(parts.batches(), lower.refs().questions()),
             new Sequencer(

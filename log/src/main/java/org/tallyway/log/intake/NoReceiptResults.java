@@ -8,7 +8,6 @@ import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Delay;
 import org.tallyway.client.log.DecisionResult.Refusal;
 import org.tallyway.log.book.BatchStanding;
-import org.tallyway.log.book.Tracked;
 import org.tallyway.log.brakes.LaneBatches;
 import org.tallyway.log.windows.Obstacle;
 import org.tallyway.protocol.genesis.Genesis;
@@ -82,7 +81,7 @@ final class NoReceiptResults {
   }
 
   /** For a repeat that asks for a receipt. */
-  static DecisionResult withheld(DecisionResult.Issued whole, Tracked had) {
+  static DecisionResult withheld(DecisionResult.Issued whole, boolean overLimit, boolean ended) {
     return new DecisionResult.Pending(
         new DecisionResult.Issued(
             whole.id(),
@@ -90,8 +89,8 @@ final class NoReceiptResults {
             whole.slot(),
             whole.window(),
             Receipt.withoutPrivatePart(whole.receipt())),
-        had.isOverLimit(),
-        had.isFinished());
+        overLimit,
+        ended);
   }
 
   /**

@@ -9,6 +9,7 @@ import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Respelt;
 import org.tallyway.client.payout.Spelling;
 import org.tallyway.log.book.Origin;
+import org.tallyway.log.brakes.StopAnswers;
 import org.tallyway.log.control.BatchParking;
 import org.tallyway.log.control.Cancellations;
 import org.tallyway.log.control.ForgottenBatches;
@@ -110,6 +111,7 @@ public final class Payouts {
     resuming = new Resuming(world, lane, notes, questions);
     resuming.serveOn(leaders, answers);
     Cancellations.serveOn(leaders, notes, answers);
+    StopAnswers.serveOn(leaders, answers, dispatch.notHeldBackBy());
     attention = new Attention(lane.number(), dispatch.queues()::sizes, metrics);
     metrics.gauge(
         "tallyway_log_payouts_in_hand",
@@ -200,6 +202,10 @@ public final class Payouts {
 
   long nowMs() {
     return world.rules().clock().millis();
+  }
+
+  public StopAnswers stopAnswers() {
+    return new StopAnswers(questions, world.loop());
   }
 
   public LanePages pages() {

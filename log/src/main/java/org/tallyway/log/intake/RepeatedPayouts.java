@@ -18,6 +18,7 @@ import org.tallyway.log.book.StoredBook;
 import org.tallyway.log.book.Tracked;
 import org.tallyway.log.dispatch.OpenPayouts;
 import org.tallyway.log.dispatch.Payable;
+import org.tallyway.log.link.Gate;
 import org.tallyway.log.link.Gateways;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.query.LaneAnswers;
@@ -196,8 +197,7 @@ final class RepeatedPayouts {
           var stored =
               new LaneAnswers.Stored(
                   row.whole().id(), slot, row.whole().receipt(), tracked, booked.dates().of(slot));
-          Optional<Tracked> free =
-              tracked.filter(had -> mayGo(asking, had) && !isStopped(row, had));
+          Optional<Tracked> free = tracked.filter(had -> mayGo(asking, had));
           known.add(new Known(row, stored, free.map(rules::timeLeft)));
         } else {
           unasked.add(row);
@@ -223,15 +223,6 @@ final class RepeatedPayouts {
     return call.origin().batch().isEmpty()
         && !(firstTry ? rules.isBarred(had) : rules.barsRepeat(had))
         && (!had.hasGoneOut() || worthWaitingFor);
-  }
-
-  /** It is then left to the backlog, which lists it for a person. */
-  private boolean isStopped(Repeats.Row row, Tracked had) {
-    return !had.hasGoneOut()
-        && lane.machine()
-            .map(machine -> machine.clearing().stops())
-            .filter(stops -> stops.cover(row.payable().decision(), rules.clock().millis()))
-            .isPresent();
   }
 
   /** Every payout that is acknowledged is in the book, so that is written before any answer. */
@@ -349,7 +340,13 @@ final class RepeatedPayouts {
       return;
     }
     var waiting =
-        new Waiting(lot.call(), lot.replies(), world.operator(), lot.began(), rows.size());
+        new Waiting(
+            lot.call(),
+            lot.replies(),
+            world.operator(),
+            new Gate(lane, rules.clock()),
+            lot.began(),
+            rows.size());
     Duration allowed = rules.repeatsTime();
     for (Heard each : rows) {
       waiting.add(each.row().place(), each.row().payable(), each.now());

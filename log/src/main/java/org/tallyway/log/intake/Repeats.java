@@ -1,6 +1,7 @@
 package org.tallyway.log.intake;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -19,8 +20,10 @@ import org.tallyway.log.book.Tracked;
 import org.tallyway.log.dispatch.OpenPayouts;
 import org.tallyway.log.dispatch.Payable;
 import org.tallyway.log.ids.Placement;
+import org.tallyway.log.link.Gate;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.link.StoredBatches;
+import org.tallyway.log.link.StoredReceipts;
 import org.tallyway.log.query.LaneAnswers;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LeafBatch;
@@ -53,6 +56,7 @@ final class Repeats {
 
   private final Lane lane;
   private final PayoutWorld world;
+  private final Gate gate;
   private final OpenPayouts open;
   private final RepeatedPayouts others;
   private final StoredBatches stored = new StoredBatches();
@@ -60,6 +64,7 @@ final class Repeats {
   Repeats(Lane lane, PayoutWorld world, OpenPayouts open, RepeatedPayouts others) {
     this.lane = lane;
     this.world = world;
+    gate = new Gate(lane, world.rules().clock());
     this.open = open;
     this.others = others;
   }
@@ -111,22 +116,44 @@ final class Repeats {
     }
   }
 
-  /** No repeat gets the whole receipt of a decision that is withheld. */
   private void giveReceipts(Lot lot) {
     List<Long> slots = lot.rows().stream().map(row -> row.at().slot()).toList();
-    lane.readBook(book -> book.get(slots), (_, known) -> known, readersOf(lot.call()))
+    lane.readBook(
+            book -> book.get(slots),
+            (store, known) -> results(lot.rows(), known, store),
+            readersOf(lot.call()))
         .thenAccept(
-            known -> {
-              Iterator<Optional<Tracked>> each = known.orElse(List.of()).iterator();
+            results -> {
+              Iterator<DecisionResult> each = results.orElse(List.of()).iterator();
               lot.end(
                   row ->
-                      known.isEmpty()
+                      results.isEmpty()
                           ? NoReceiptResults.noLeader(row.whole().id())
-                          : each.next()
-                              .filter(Tracked::withheld)
-                              .map(had -> NoReceiptResults.withheld(row.whole(), had))
-                              .orElse(row.whole()));
+                          : each.next());
             });
+  }
+
+  /**
+   * Whoever was given the whole receipt as it was logged gets the same again, even under a stop.
+   */
+  private List<DecisionResult> results(
+      List<Row> rows, List<Optional<Tracked>> known, LaneStore store) {
+    var receipts = new StoredReceipts(store, world.operator());
+    List<DecisionResult> results = new ArrayList<>();
+    for (int i = 0; i < rows.size(); i++) {
+      Row row = rows.get(i);
+      Tracked had = known.get(i).orElse(null);
+      if (had != null && had.withheld()) {
+        results.add(NoReceiptResults.withheld(row.whole(), had.isOverLimit(), had.isFinished()));
+      } else if (had != null
+          && gate.holds(had, () -> Optional.of(row.payable().decision()))
+          && !receipts.wasGivenAtOnce(had.slot())) {
+        results.add(NoReceiptResults.withheld(row.whole(), true, false));
+      } else {
+        results.add(row.whole());
+      }
+    }
+    return results;
   }
 
   /**
@@ -136,7 +163,7 @@ final class Repeats {
   private void join(Lot lot, Duration time) {
     List<Row> rows = lot.rows();
     var waiting =
-        new Waiting(lot.call(), lot.replies(), world.operator(), lot.began(), rows.size());
+        new Waiting(lot.call(), lot.replies(), world.operator(), gate, lot.began(), rows.size());
     rows.forEach(row -> waiting.add(row.place(), row.payable()));
     waiting.startJoining(
         world.dispatchLoop(),

@@ -25,6 +25,7 @@ import org.tallyway.log.ids.IdState;
 import org.tallyway.log.ids.Moment;
 import org.tallyway.log.ids.Placement;
 import org.tallyway.log.lanes.EarlierLanes;
+import org.tallyway.log.link.Gate;
 import org.tallyway.log.state.Banks;
 import org.tallyway.log.state.Cession;
 import org.tallyway.log.state.Fate;
@@ -49,6 +50,7 @@ final class Round {
   record World(
       Lane lane,
       Operator operator,
+      Gate gate,
       EarlierLanes earlier,
       Screening screening,
       Sequencer sequencer,
@@ -168,10 +170,12 @@ final class Round {
       answer(rows, NoReceiptResults::noLeader);
       return;
     }
-    long nowMs = world.sequencer().nowMs();
+
     for (int row : places) {
       bytes.add(
-          stops.cover(verdict(row).spelt(), nowMs) ? encrypted(row).asStopped() : encrypted(row));
+          stops.cover(verdict(row).spelt(), world.gate().clock())
+              ? encrypted(row).asStopped()
+              : encrypted(row));
     }
     Consumer<Sequencer.Ending> ended =
         ending -> {
@@ -208,7 +212,7 @@ final class Round {
   /** Signs, and answers each row but those that are to be sent, which it returns. */
   private Waiting placed(int[] places, List<Fate> fates) {
     Operator operator = world.operator();
-    var sent = new Waiting(call, replies, operator, began, places.length);
+    var sent = new Waiting(call, replies, operator, world.gate(), began, places.length);
     var passed = new BitSet();
     Map<Integer, DecisionResult> results = new TreeMap<>();
     for (int i = 0; i < places.length; i++) {

@@ -138,10 +138,6 @@ final class Sequencer {
     return loop;
   }
 
-  long nowMs() {
-    return clock.millis();
-  }
-
   /** Replicates all of the rows or none. {@code disk} reads their counts first. Any thread. */
   void submit(LaneStore store, Offer offer, Executor disk) {
     var _ =

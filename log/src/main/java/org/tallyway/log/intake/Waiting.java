@@ -15,6 +15,7 @@ import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.log.dispatch.Payable;
 import org.tallyway.log.dispatch.Waiter;
 import org.tallyway.log.link.Delivered;
+import org.tallyway.log.link.Gate;
 import org.tallyway.log.state.LeafBatch;
 import org.tallyway.log.state.Operator;
 import org.tallyway.protocol.decision.KeyedBody;
@@ -78,6 +79,7 @@ final class Waiting implements Waiter {
   private final long deadline;
   private final Replies replies;
   private final Operator operator;
+  private final Gate gate;
   private final long began;
 
   /** A row that is told is let go, so that one slow bank keeps no neighbour in memory. */
@@ -95,12 +97,13 @@ final class Waiting implements Waiter {
   private int untold;
   private int untaken;
 
-  Waiting(Call call, Replies replies, Operator operator, long began, int most) {
+  Waiting(Call call, Replies replies, Operator operator, Gate gate, long began, int most) {
     loop = call.loop();
     wantsReceipts = call.wantsReceipts();
     deadline = call.deadline();
     this.replies = replies;
     this.operator = operator;
+    this.gate = gate;
     this.began = began;
     rows = new Row[most];
     places = new int[most];
@@ -257,7 +260,11 @@ final class Waiting implements Waiter {
               row.news.isParked() ? Optional.empty() : row.news.refusal());
     }
     // It reads as on its way, but perhaps no gateway has had it, and its ref may yet fail.
-    return !row.ended && row.follows ? result.withoutPrivatePart() : result;
+    boolean unjudged = !row.ended && row.follows;
+    boolean stopped =
+        !OutcomeRule.hasEnded(result.outcome())
+            && gate.covers(() -> Optional.of(row.body.decrypt()));
+    return unjudged || stopped ? result.withoutPrivatePart() : result;
   }
 
   private PayoutResult.Logged unsent(Row row) {

@@ -62,6 +62,11 @@ public record Parking(Gateways gateways, Loop loop, int lane) {
     return set(List.copyOf(slots), true);
   }
 
+  /** Gives the ledger's word on each once it is parked, or {@code UNKNOWN}. */
+  public CompletableFuture<List<PaymentReport>> park(List<Long> slots) {
+    return set(slots, true);
+  }
+
   /** Says whether the log's claims for all of these slots are granted again. */
   public CompletableFuture<Boolean> unpark(List<Long> slots) {
     return set(slots, false).thenApply(Parking::allAnswered);

@@ -14,6 +14,7 @@ import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Body;
+import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.KeyedBody;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Receipt;
@@ -138,6 +139,19 @@ public final class StoredReceipts {
 
   public boolean isPlain(long slot) {
     return span(slot).filter(span -> span.handling(slot).plain()).isPresent();
+  }
+
+  /** Empty if it is lost or damaged, or this node lacks its bank's key. */
+  public Optional<Decision> decision(long slot) {
+    return unlessDamaged(() -> body(slot)).map(KeyedBody::decrypt);
+  }
+
+  /** Whether it was logged for its receipt, and the first answer had all of that. */
+  public boolean wasGivenAtOnce(long slot) {
+    return span(slot)
+        .map(span -> span.handling(slot))
+        .filter(handling -> !handling.asked() && handling.isCleared())
+        .isPresent();
   }
 
   public Optional<KeyedBody> body(long slot) {

@@ -83,7 +83,14 @@ public final class LogRoutes {
     new WriteOffRoutes(core.lane().number(), core.recovery().writeOffs(), core.acts())
         .addTo(routes);
     new BrakeRoutes(core.settings(), core.batches(), core.acts(), core::boardNow).addTo(routes);
-    new StopRoutes(core.lane(), core.settings(), core.batches(), core.acts()).addTo(routes);
+    new StopRoutes(
+            core.lane(),
+            core.controls().payouts(),
+            core.settings(),
+            core.batches(),
+            core.acts(),
+            core.payouts().stopAnswers())
+        .addTo(routes);
     routes
         .taking(Act.REASON)
         .post(

@@ -35,6 +35,7 @@ import org.tallyway.log.lanes.BoundedReads;
 import org.tallyway.log.lanes.EarlierLanes;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.link.AwaitedFacts;
+import org.tallyway.log.link.Gate;
 import org.tallyway.log.link.Gateways;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.link.StoredReceipts;
@@ -110,6 +111,7 @@ public final class LaneAnswers {
 
   private final PayoutWorld world;
   private final Lane lane;
+  private final Gate gate;
   private final EarlierLanes earlier;
   private final WindowKeeper keeper;
   private final Barring barring;
@@ -131,7 +133,12 @@ public final class LaneAnswers {
     this.earlier = earlier;
     this.world = world;
     this.lane = lane;
+    gate = new Gate(lane, world.rules().clock());
     replicaLoop = barring.replicaLoop();
+  }
+
+  public Gate gate() {
+    return gate;
   }
 
   public void serveOn(Leaders leaders) {
@@ -502,9 +509,8 @@ public final class LaneAnswers {
         lane.number(),
         stored.slot(),
         reference(stored.slot()),
-        tracked.filter(Tracked::withheld).isPresent()
-                && !outcome.hasReachedBank()
-                && !isForTheLogItself(method)
+        !isForTheLogItself(method)
+                && tracked.filter(had -> withholds(had, stored, outcome)).isPresent()
             ? Receipt.withoutPrivatePart(stored.receipt())
             : stored.receipt(),
         outcome,
@@ -513,6 +519,24 @@ public final class LaneAnswers {
         dated(stored, report),
         unsent.flatMap(queues::expectedAt),
         unsent.flatMap(queues::delayOf));
+  }
+
+  /** Whoever has the whole receipt of a payout that has not ended may have it paid. */
+  private boolean withholds(Tracked had, Stored stored, PaymentOutcome outcome) {
+    return (had.withheld() && !outcome.hasReachedBank())
+        || (!OutcomeRule.hasEnded(outcome) && gate.holds(had, () -> decisionIn(stored)));
+  }
+
+  private static Optional<Decision> decisionIn(Stored stored) {
+    String receipt = stored.receipt();
+    return stored
+        .particulars()
+        .decision()
+        .or(
+            () ->
+                receipt.equals(Receipt.withoutPrivatePart(receipt))
+                    ? Optional.empty()
+                    : Optional.of(Receipt.parse(receipt).open()));
   }
 
   /** Never later than its last event, or an engine could take it for newer than the next. */

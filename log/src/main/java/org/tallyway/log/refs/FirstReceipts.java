@@ -13,6 +13,7 @@ import org.tallyway.log.book.Tracked;
 import org.tallyway.log.lanes.BoundedReads;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.link.CancelRequest;
+import org.tallyway.log.link.Gate;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.link.StoredReceipts;
@@ -129,6 +130,7 @@ public record FirstReceipts(PayoutWorld world, Questions questions, Notes notes)
             request.body(),
             in -> in.list(in.remaining(), from -> Map.entry(from.number(), from.bool())))
         .forEach(each -> mayGo.merge(each.getKey(), each.getValue(), Boolean::logicalAnd));
+    Gate gate = answers.gate();
     answers.whenCurrent(
         request,
         book ->
@@ -138,7 +140,12 @@ public record FirstReceipts(PayoutWorld world, Questions questions, Notes notes)
                 .toList(),
         (store, all) -> {
           var receipts = new StoredReceipts(store, world.operator());
-          return all.stream().filter(each -> receipts.wasOverLimit(each.slot())).toList();
+          List<Tracked> ungiven =
+              all.stream().filter(each -> receipts.wasOverLimit(each.slot())).toList();
+          ungiven.stream()
+              .filter(each -> gate.holds(each, () -> receipts.decision(each.slot())))
+              .forEach(each -> mayGo.put(each.slot(), false));
+          return ungiven;
         },
         (ungiven, _) -> {
           List<Long> overLimit = slots(ungiven, Tracked::withheld);

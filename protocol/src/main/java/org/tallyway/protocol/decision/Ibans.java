@@ -25,6 +25,12 @@ public final class Ibans {
     return IBANValidator.getInstance().isValid(account);
   }
 
+  /** Whether it begins with a country's code, and is as long as that country's IBANs. */
+  public static boolean hasItsCountrysLength(String account) {
+    IBANValidator.Validator country = IBANValidator.getInstance().getValidator(account);
+    return country != null && country.getIbanLength() == account.length();
+  }
+
   /** What is wrong with an account that was plainly meant as an IBAN. */
   public static Optional<String> faultOf(String account) {
     if (account.length() < FEWEST_CHARS

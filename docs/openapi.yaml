@@ -648,8 +648,8 @@ paths:
     post:
       operationId: postStops
       tags: [log]
-      summary: Hold back every new payment to one worker or account
-      description: "Needs `freeze`. Give `worker` or `account`. It answers once every lane has the stop, or else 503 with the reason `unknown`. The same order again is another stop."
+      summary: Hold back every payment to one worker or account
+      description: "Needs `freeze`. Give `worker` or `account`. It answers once every lane has the stop and has taken back what it can, or else 503 with the reason `unknown`. The same order again is the same stop. `not_held_back` counts the payouts that may still be paid, and `payouts` has up to 500 of each lane, with their ids if the caller has `read`."
       security: [log: []]
       requestBody:
         required: true
@@ -2072,7 +2072,7 @@ components:
     Stop:
       type: object
       required: [id, reason, caller, at_ms]
-      properties: {id: {type: string}, worker: {type: string}, account: {type: string}, reason: {type: string}, caller: {type: string}, at_ms: {type: integer}, expires_at_ms: {type: integer}}
+      properties: {id: {type: string}, worker: {type: string}, account: {type: string}, reason: {type: string}, caller: {type: string}, at_ms: {type: integer}, expires_at_ms: {type: integer}, not_held_back: {type: integer}, payouts: {type: array, items: {type: object, required: [reference, outcome], properties: {id: {type: string}, reference: {type: string}, outcome: {type: string}}}}}
 
     NamedBatch:
       description: brakes.md explains each field. Only a cancelled batch has the last three.

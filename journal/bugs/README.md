@@ -716,3 +716,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [new-table-readers-skip-the-guards](new-table-readers-skip-the-guards.md) | A damaged list gave one worker another's link |
 | [link-to-an-impossible-account](link-to-an-impossible-account.md) | A link to an account that could not exist gave a complete statement |
 | [owed-hides-a-debt](owed-hides-a-debt.md) | `owed` hid a debt, or invited a second payment |
+| [stopped-doubt-is-paid](stopped-doubt-is-paid.md) | A stopped worker's doubt was paid a minute later |
+| [stopped-worker-leaves-in-a-file](stopped-worker-leaves-in-a-file.md) | A stopped worker's wage left in a file that was fetched later |
+| [new-leader-sends-a-stopped-payout](new-leader-sends-a-stopped-payout.md) | A new leader went on paying a stopped worker |
+| [first-whole-receipt-passes-a-stop](first-whole-receipt-passes-a-stop.md) | A stopped payout's first whole receipt was given out |
+| [stopped-payout-is-listed-as-refused](stopped-payout-is-listed-as-refused.md) | A stopped payout was listed as `refused`, and its batch did not count it |
+| [stop-that-fits-no-decision](stop-that-fits-no-decision.md) | A stop with a slip succeeded, and stopped nobody |
+| [fast-clock-ends-a-stop](fast-clock-ends-a-stop.md) | One fast clock ended a stop early |

@@ -33,6 +33,7 @@ import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.TermsExchange;
 import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.link.LaneCalendar;
+import org.tallyway.log.link.LedgerClaims;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.recovery.Helpers;
 import org.tallyway.log.recovery.Recovery;
@@ -151,6 +152,7 @@ public final class LogCore {
                 world.accountLimit(),
                 world.random(),
                 world.reboot()));
+    keeper.askLedgerThrough(new LedgerClaims(world.lane(), world.payouts()));
     safeStop = new SafeStop(world.name(), lane, keeper, loop, world.rpc(), () -> peers(world));
 
     var leaders =
@@ -228,7 +230,7 @@ public final class LogCore {
   public List<String> concerns() {
     return keeper.superseded()
         ? List.of(Obstacle.SUPERSEDED.detail() + recovery.standing().map(" "::concat).orElse(""))
-        : Stream.of(controls.concerns(), payouts.concerns(), terms.concerns())
+        : Stream.of(keeper.concerns(), controls.concerns(), payouts.concerns(), terms.concerns())
             .flatMap(List::stream)
             .toList();
   }
@@ -268,6 +270,10 @@ public final class LogCore {
 
   public Lane lane() {
     return lane;
+  }
+
+  public SafeStop safeStop() {
+    return safeStop;
   }
 
   /** See {@link SafeStop#awaitLeave}. Any thread. */

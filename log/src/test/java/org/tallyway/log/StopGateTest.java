@@ -1,39 +1,41 @@
 package org.tallyway.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.tallyway.client.gateway.PaymentReply;
+import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.state.Command;
-import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.runtime.http.SameRelease;
-import org.tallyway.runtime.http.Response;
-import org.tallyway.runtime.json.JsonValue;
-import org.tallyway.runtime.json.Json;
-import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
-import org.tallyway.client.gateway.PaymentResult;
-import org.tallyway.client.gateway.PaymentReply;
-import org.tallyway.protocol.decision.Kind;
-import org.tallyway.protocol.decision.Decision;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.jspecify.annotations.Nullable;
-import java.time.Duration;
-import java.util.stream.LongStream;
-import java.util.SplittableRandom;
-import java.util.Set;
-import java.util.OptionalLong;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
-import java.util.LinkedHashSet;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.SameRelease;
+import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
+
 /**
  * The rule of a stop, under seeded faults: once it is confirmed, nothing that it covers reaches a
  * bank or shows its first whole receipt, but for what its answer names. Everyone else is paid.
@@ -44,7 +46,13 @@ class StopGateTest {
   private static final String OPERATOR = RigHttp.OPERATOR;
 
   /** What the payment side does with a payout that it is given. */
-  private enum Bank { PAYS, DOWN, PUTS_OFF, LOSES_IT, FILES_IT }
+  private enum Bank {
+    PAYS,
+    DOWN,
+    PUTS_OFF,
+    LOSES_IT,
+    FILES_IT
+  }
 
   private Rig rig = new Rig(0, 1);
   private RigHttp http = new RigHttp(rig);
@@ -57,7 +65,9 @@ class StopGateTest {
   private final Set<Long> doubted = new HashSet<>();
   private final Deque<Runnable> steps = new ArrayDeque<>();
 
-  static LongStream seeds() { return LongStream.rangeClosed(1, SEEDS); }
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, SEEDS);
+  }
 
   @ParameterizedTest
   @MethodSource("seeds")
@@ -84,12 +94,20 @@ class StopGateTest {
       boolean paid = rig.gateway.paidSlots.contains(slots.get(id));
       JsonValue now = lookUp(row);
       if (!row.worker().equals(THIEF) || !row.kind().paysWorker()) {
-        assertThat(paid || !now.bool("asked") || now.bool("needs_person")).as("%s goes on", id).isTrue();
-        assertThat(reasonIn(now)).as(id).isNotEqualTo(row.amountMinor() > 500 ? "refused" : "over_limit");
+        assertThat(paid || !now.bool("asked") || now.bool("needs_person"))
+            .as("%s goes on", id)
+            .isTrue();
+        assertThat(reasonIn(now))
+            .as(id)
+            .isNotEqualTo(row.amountMinor() > 500 ? "refused" : "over_limit");
       } else if (!paidBefore.contains(slots.get(id))) {
         // This bank completes nothing by itself, so only an unconfirmed try may be paid.
-        assertThat(!paid || (ledgerWasDown && named.containsKey(id))).as("%s is not paid", id).isTrue();
-        assertThat(paid || wholeBefore.contains(id) || !shownWhole.contains(id)).as("%s shows no first whole receipt", id).isTrue();
+        assertThat(!paid || (ledgerWasDown && named.containsKey(id)))
+            .as("%s is not paid", id)
+            .isTrue();
+        assertThat(paid || wholeBefore.contains(id) || !shownWhole.contains(id))
+            .as("%s shows no first whole receipt", id)
+            .isTrue();
         if (!paid && now.bool("asked")) {
           assertThat(reasonIn(now)).as(id).isEqualTo("over_limit");
         } else if (!paid && wholeBefore.contains(id)) {
@@ -114,11 +132,19 @@ class StopGateTest {
     JsonValue answer = stopTheThief();
 
     assertThat(answer.number("not_held_back")).isEqualTo(3);
-    assertThat(answer.list("payouts", each -> each.text("id") + " " + each.text("outcome"))).containsExactly("fetched at_bank", "held not_sent", "lost in_doubt");
+    assertThat(answer.list("payouts", each -> each.text("id") + " " + each.text("outcome")))
+        .containsExactly("fetched at_bank", "held not_sent", "lost in_doubt");
     assertThat(rig.gateway.inUnfetchedFile).containsExactly(slots.get("other"));
     assertThat(stopTheThief().text("id")).isEqualTo(answer.text("id"));
-    Response again = http.call(rig.node(0), "POST", "/v1/decisions", OPERATOR, bodyOf(row("held", THIEF, Kind.PAY, 100, null), ""));
-    assertThat(Json.parse(again.body()).get("results").list().getFirst().text("status")).isEqualTo("issued");
+    Response again =
+        http.call(
+            rig.node(0),
+            "POST",
+            "/v1/decisions",
+            OPERATOR,
+            bodyOf(row("held", THIEF, Kind.PAY, 100, null), ""));
+    assertThat(Json.parse(again.body()).get("results").list().getFirst().text("status"))
+        .isEqualTo("issued");
   }
 
   @Test
@@ -151,12 +177,14 @@ class StopGateTest {
     SameRelease.usePrevious();
     try {
       begin(1);
-      rig.commands = command -> {
-        if (Decoder.parse(command, Command::decode) instanceof Command.Dated(_, Command.TakeNotes(_, var notes))) {
-          assertThat(notes).noneMatch(note -> note.next().compareTo(Note.Next.GO_ON) > 0);
-        }
-        return command;
-      };
+      rig.commands =
+          command -> {
+            if (Decoder.parse(command, Command::decode)
+                instanceof Command.Dated(_, Command.TakeNotes(_, var notes))) {
+              assertThat(notes).noneMatch(note -> note.next().compareTo(Note.Next.GO_ON) > 0);
+            }
+            return command;
+          };
       bank = Bank.FILES_IT;
       Decision wage = row("wage", THIEF, Kind.PAY, 100, null);
       send(wage, "");
@@ -175,8 +203,15 @@ class StopGateTest {
     rig = new Rig(seed, seed % 2 == 0 ? 2 : 1);
     http = new RigHttp(rig);
     dice = new SplittableRandom(seed);
-    rig.nodes.forEach(node -> { node.crash(); node.maxPayoutAge = Duration.ofHours(1); node.restart(); });
-    for (int lane = 0; lane < rig.board.lanes.size(); lane++) { rig.node(lane * Rig.REPLICAS).lead(); }
+    rig.nodes.forEach(
+        node -> {
+          node.crash();
+          node.maxPayoutAge = Duration.ofHours(1);
+          node.restart();
+        });
+    for (int lane = 0; lane < rig.board.lanes.size(); lane++) {
+      rig.node(lane * Rig.REPLICAS).lead();
+    }
     rig.run(3);
     rig.gateway.script = this::present;
     new RigEngine(rig, rig.node(0)).setLimits(LimitsTest.limits("EUR", 500, -1));
@@ -195,14 +230,17 @@ class StopGateTest {
     }
     if (gateway.reports.containsKey(slot) && !gateway.paidSlots.contains(slot)) {
       return held(!doubted.contains(slot));
-    } else if (bank == Bank.PAYS || gateway.paidSlots.contains(slot) || gateway.parked.contains(slot)) {
+    } else if (bank == Bank.PAYS
+        || gateway.paidSlots.contains(slot)
+        || gateway.parked.contains(slot)) {
       return Optional.empty();
     } else if (bank == Bank.DOWN) {
       return retry(PaymentResult.Delay.BANK_DOWN);
     }
     boolean filed = bank == Bank.FILES_IT;
     (filed ? gateway.inUnfetchedFile : doubted).add(slot);
-    gateway.reports.put(slot, PaymentReport.of(filed ? PaymentOutcome.AT_BANK : PaymentOutcome.IN_DOUBT));
+    gateway.reports.put(
+        slot, PaymentReport.of(filed ? PaymentOutcome.AT_BANK : PaymentOutcome.IN_DOUBT));
     return held(filed);
   }
 
@@ -211,7 +249,8 @@ class StopGateTest {
   }
 
   private static Optional<PaymentReply> held(boolean atBank) {
-    return Optional.of(new PaymentReply(new PaymentResult.InDoubt("r"), OptionalLong.empty(), atBank, ""));
+    return Optional.of(
+        new PaymentReply(new PaymentResult.InDoubt("r"), OptionalLong.empty(), atBank, ""));
   }
 
   /** The faults end, the doubts prove unsent, and the files are fetched and paid. */
@@ -219,7 +258,9 @@ class StopGateTest {
     rig.gateway.ledgerDown = false;
     bank = Bank.PAYS;
     rig.run(8);
-    while (!steps.isEmpty()) { steps.remove().run(); }
+    while (!steps.isEmpty()) {
+      steps.remove().run();
+    }
     doubted.forEach(rig.gateway.reports::remove);
     doubted.clear();
     rig.gateway.inUnfetchedFile.forEach(rig.gateway.reports::remove);
@@ -240,7 +281,10 @@ class StopGateTest {
       }
       case 4 -> bank = Bank.values()[dice.nextInt(Bank.values().length)];
       case 5 -> rig.gateway.ledgerDown = dice.nextBoolean();
-      case 6 -> { rig.replaceLeader(dice.nextInt(rig.board.lanes.size())); rig.run(2); }
+      case 6 -> {
+        rig.replaceLeader(dice.nextInt(rig.board.lanes.size()));
+        rig.run(2);
+      }
       case 7 -> Optional.ofNullable(steps.poll()).ifPresent(Runnable::run);
       case 8 -> rows.forEach(this::lookUp);
       case 9 -> rows.forEach(this::decide);
@@ -261,8 +305,19 @@ class StopGateTest {
       }
       case 4 -> {
         Decision large = row(id, worker, Kind.PAY, 900, null);
-        if (dice.nextBoolean()) { send(large, ""); } else { decide(large); }
-        steps.add(() -> http.call(rig.node(0), "POST", "/v1/payouts/resume", approver(), "{'ids': ['%s']}".formatted(id)));
+        if (dice.nextBoolean()) {
+          send(large, "");
+        } else {
+          decide(large);
+        }
+        steps.add(
+            () ->
+                http.call(
+                    rig.node(0),
+                    "POST",
+                    "/v1/payouts/resume",
+                    approver(),
+                    "{'ids': ['%s']}".formatted(id)));
       }
       default -> {
         send(row(id, worker, Kind.RELEASE, 100, id + "-hold"), "");
@@ -271,12 +326,18 @@ class StopGateTest {
     }
   }
 
-  private static Decision row(String id, String worker, Kind kind, long amount, @Nullable String ref) {
-    return new Decision(id, worker, kind, amount, "EUR", Rig.BANK, "A" + worker.length(), null, ref, null);
+  private static Decision row(
+      String id, String worker, Kind kind, long amount, @Nullable String ref) {
+    return new Decision(
+        id, worker, kind, amount, "EUR", Rig.BANK, "A" + worker.length(), null, ref, null);
   }
 
   private void send(Decision row, String batch) {
-    post("/v1/payouts", row, "'wait_ms': 300, 'receipts': %s, %s".formatted(dice.nextBoolean(), batch.isEmpty() ? "" : "'batch': '" + batch + "', "));
+    post(
+        "/v1/payouts",
+        row,
+        "'wait_ms': 300, 'receipts': %s, %s"
+            .formatted(dice.nextBoolean(), batch.isEmpty() ? "" : "'batch': '" + batch + "', "));
   }
 
   private void decide(Decision row) {
@@ -284,7 +345,8 @@ class StopGateTest {
   }
 
   private void post(String path, Decision row, String options) {
-    JsonValue result = until200("POST", path, OPERATOR, bodyOf(row, options)).get("results").list().getFirst();
+    JsonValue result =
+        until200("POST", path, OPERATOR, bodyOf(row, options)).get("results").list().getFirst();
     if (result.has("slot")) {
       sent.add(row);
       slots.put(row.id(), StandInGateway.key(result.count("lane"), result.number("slot")));
@@ -293,7 +355,9 @@ class StopGateTest {
   }
 
   private static String bodyOf(Decision row, String options) {
-    return "{" + options + new String(Json.list("decisions", List.of(row), DecisionJson::write), UTF_8).substring(1);
+    return "{"
+        + options
+        + new String(Json.list("decisions", List.of(row), DecisionJson::write), UTF_8).substring(1);
   }
 
   private JsonValue lookUp(Decision row) {
@@ -303,7 +367,8 @@ class StopGateTest {
   }
 
   private void see(Decision row, JsonValue answer) {
-    if (answer.has("receipt") && !answer.text("receipt").equals(Receipt.withoutPrivatePart(answer.text("receipt")))) {
+    if (answer.has("receipt")
+        && !answer.text("receipt").equals(Receipt.withoutPrivatePart(answer.text("receipt")))) {
       shownWhole.add(row.id());
     }
   }
@@ -313,11 +378,21 @@ class StopGateTest {
   }
 
   private void approve(String batch) {
-    http.call(rig.node(0), "POST", "/v1/batches/" + batch + "/approve", approver(), "{'count': 1, 'totals': {'EUR': 100}}");
+    http.call(
+        rig.node(0),
+        "POST",
+        "/v1/batches/" + batch + "/approve",
+        approver(),
+        "{'count': 1, 'totals': {'EUR': 100}}");
   }
 
   private String approver() {
-    return until200("POST", "/v1/tokens", OPERATOR, "{'name': 'ana-%s', 'scopes': ['approve']}".formatted(rig.clock.nanoTime())).text("token");
+    return until200(
+            "POST",
+            "/v1/tokens",
+            OPERATOR,
+            "{'name': 'ana-%s', 'scopes': ['approve']}".formatted(rig.clock.nanoTime()))
+        .text("token");
   }
 
   private JsonValue stopTheThief() {

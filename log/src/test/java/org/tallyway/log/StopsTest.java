@@ -1,15 +1,12 @@
 package org.tallyway.log;
 
-import org.tallyway.protocol.decision.Details;
-import org.tallyway.protocol.decision.AccountForm;
-import org.tallyway.protocol.decision.BankKey;
-import java.util.Map;
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,7 +28,10 @@ import org.tallyway.log.clearing.ClearingCommand;
 import org.tallyway.log.clearing.Stops;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Terms;
+import org.tallyway.protocol.decision.AccountForm;
+import org.tallyway.protocol.decision.BankKey;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Details;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.http.Response;
@@ -305,11 +305,11 @@ class StopsTest {
         "{'account': 'IBAN NL91ABNA0417164300', 'reason': 'x'}",
         "{'account': 'iban: nl91 abna 0417 1643 00', 'reason': 'x'}",
         "{'account': 'NL91ABNA0417164301', 'reason': 'x'}",
-"{'account': 'nl91abna0417164301', 'reason': 'x'}",
-"{'account': 'NL91 **** **** **43 00', 'reason': 'x'}",
-"{'account': '•••• 4300', 'reason': 'x'}",
-"{'account': 'maria@example.com', 'reason': 'x'}",
-"{'worker': ' ', 'reason': 'x'}",
+        "{'account': 'nl91abna0417164301', 'reason': 'x'}",
+        "{'account': 'NL91 **** **** **43 00', 'reason': 'x'}",
+        "{'account': '•••• 4300', 'reason': 'x'}",
+        "{'account': 'maria@example.com', 'reason': 'x'}",
+        "{'worker': ' ', 'reason': 'x'}",
         "{'account': 'NL91-ABNA-0417-1643-0', 'reason': 'x'}",
         "{'worker': 'a', 'reason': 'x', 'expires_at_ms': 1800}",
         "{'worker': 'a', 'reason': 'x', 'bank': 'b'}"
@@ -324,53 +324,66 @@ class StopsTest {
       strings = {
         "NL91-ABNA-0417-1643-00",
         "nl91 abna 0417 1643 00",
-        "nl91abna0417164300", "de12maria.fischer@example.com",
+        "nl91abna0417164300",
+        "de12maria.fischer@example.com",
         "de12ab34-0c1d-4e2f-8a3b-5c6d7e8f9a0b "
       })
-  void aSoundIbanOrATokenThatBeginsLikeOneCanBeStopped(String account) { takeAccountsOfTheForm("[A-Z0-9]+|[a-z0-9.@-]+");
+  void aSoundIbanOrATokenThatBeginsLikeOneCanBeStopped(String account) {
+    takeAccountsOfTheForm("[A-Z0-9]+|[a-z0-9.@-]+");
     ok("POST", Stop.PATH, "{'account': '%s', 'reason': 'x'}".formatted(account));
 
     assertThat(standing()).extracting(Stop::subject).containsExactly(Stop.Subject.account(account));
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"Thief", "thief ", " THIEF", "thief\u00a0", "\u200bthief", "thíef"})
-void aWorkerIsStoppedAsPeoplePasteTheName(String typed) {
-ok("POST", Stop.PATH, "{'worker': '%s', 'reason': 'x'}".formatted(typed));
+  @ValueSource(strings = {"Thief", "thief ", " THIEF", "thief\u00a0", "\u200bthief", "thíef"})
+  void aWorkerIsStoppedAsPeoplePasteTheName(String typed) {
+    ok("POST", Stop.PATH, "{'worker': '%s', 'reason': 'x'}".formatted(typed));
 
-assertThat(rig.decide(payments("thief", 1).getFirst())).matches(RigEngine::isWithheld);
-assertThat(rig.decide(payments("thief2", 1).getFirst())).isInstanceOf(DecisionResult.Issued.class);
-}
+    assertThat(rig.decide(payments("thief", 1).getFirst())).matches(RigEngine::isWithheld);
+    assertThat(rig.decide(payments("thief2", 1).getFirst()))
+        .isInstanceOf(DecisionResult.Issued.class);
+  }
 
-@Test
-void anAccountIsStoppedByItsNumberWithoutItsBanksCode() {
-takeAccountsOfTheForm("([0-9]{9}/)?[0-9]{4,17}");
-ok("POST", Stop.PATH, "{'account': '5550002222', 'reason': 'x'}");
+  @Test
+  void anAccountIsStoppedByItsNumberWithoutItsBanksCode() {
+    takeAccountsOfTheForm("([0-9]{9}/)?[0-9]{4,17}");
+    ok("POST", Stop.PATH, "{'account': '5550002222', 'reason': 'x'}");
 
-assertThat(rig.decide(decision("a", "any", Kind.PAY, "123456780/5550002222"))).matches(RigEngine::isWithheld);
-assertThat(rig.decide(decision("b", "any", Kind.PAY, "123456780/15550002222"))).isInstanceOf(DecisionResult.Issued.class);
-}
+    assertThat(rig.decide(decision("a", "any", Kind.PAY, "123456780/5550002222")))
+        .matches(RigEngine::isWithheld);
+    assertThat(rig.decide(decision("b", "any", Kind.PAY, "123456780/15550002222")))
+        .isInstanceOf(DecisionResult.Issued.class);
+  }
 
-@Test
-void oneFastClockOfTwoEndsNoStopAndNoToken() {
-withOneLane();
-long until = RigNode.FOUNDED.plusSeconds(3600).toEpochMilli();
-ok("POST", Stop.PATH, "{'worker': 'thief', 'reason': 'x', 'expires_at_ms': %d}".formatted(until));
-String token = ok("POST", "/v1/tokens", "{'name': 'ana', 'scopes': ['read'], 'expires_at_ms': %d}".formatted(until)).text("token");
-rig.node(2).crash();
-rig.node(1).crash();
-rig.node(1).wallClockError = Duration.ofHours(2);
-rig.node(1).restart();
-rig.run(1);
-rig.node(1).lead();
-rig.run(5);
+  @Test
+  void oneFastClockOfTwoEndsNoStopAndNoToken() {
+    withOneLane();
+    long until = RigNode.FOUNDED.plusSeconds(3600).toEpochMilli();
+    ok(
+        "POST",
+        Stop.PATH,
+        "{'worker': 'thief', 'reason': 'x', 'expires_at_ms': %d}".formatted(until));
+    String token =
+        ok(
+                "POST",
+                "/v1/tokens",
+                "{'name': 'ana', 'scopes': ['read'], 'expires_at_ms': %d}".formatted(until))
+            .text("token");
+    rig.node(2).crash();
+    rig.node(1).crash();
+    rig.node(1).wallClockError = Duration.ofHours(2);
+    rig.node(1).restart();
+    rig.run(1);
+    rig.node(1).lead();
+    rig.run(5);
 
-assertThat(standing()).hasSize(1);
-assertThat(rig.decide(payments("thief", 1).getFirst())).matches(RigEngine::isWithheld);
-assertThat(call("GET", Stop.PATH, token, "").status()).isEqualTo(503);
-}
+    assertThat(standing()).hasSize(1);
+    assertThat(rig.decide(payments("thief", 1).getFirst())).matches(RigEngine::isWithheld);
+    assertThat(call("GET", Stop.PATH, token, "").status()).isEqualTo(503);
+  }
 
-@Test
+  @Test
   void aLaneThatIsCutOffMakesTheAnswerUnknownAndNoCommandShowsWhoIsStopped() {
     var seen = new StringBuilder();
     rig.commands =
@@ -414,12 +427,12 @@ assertThat(call("GET", Stop.PATH, token, "").status()).isEqualTo(503);
   }
 
   private void takeAccountsOfTheForm(String form) {
-var key = new BankKey(rig.bankKey.secret(), AccountForm.matching(form));
-rig.nodes.forEach(node -> node.operator.update(rig.signingKeys, Map.of(Rig.BANK, key)));
-rig.run(3);
-}
+    var key = new BankKey(rig.bankKey.secret(), AccountForm.matching(form));
+    rig.nodes.forEach(node -> node.operator.update(rig.signingKeys, Map.of(Rig.BANK, key)));
+    rig.run(3);
+  }
 
-private void withOneLane() {
+  private void withOneLane() {
     rig = new Rig(1, 1);
     http = new RigHttp(rig);
     engine = new RigEngine(rig, rig.node(0));
@@ -459,7 +472,8 @@ private void withOneLane() {
   }
 
   private static Decision decision(String id, String worker, Kind kind, String account) {
-    return new Decision(id, worker, kind, 100, "EUR", Rig.BANK, account, null, null, null, Details.NONE);
+    return new Decision(
+        id, worker, kind, 100, "EUR", Rig.BANK, account, null, null, null, Details.NONE);
   }
 
   private static String bodyOf(List<Decision> decisions) {

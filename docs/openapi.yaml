@@ -981,6 +981,7 @@ paths:
       description: >-
         The payments of a file that is not confirmed within 5 s are in doubt until it is. `tallyway status` names a file whose
         `upload` has `failed`, or has been `begun` for ten minutes. `reported` says that the bank has reported on the file, and so has it.
+        `ruled_on` says that a person has ruled on a transfer in it, so that nobody may send it. No file is fetched while three are `begun` or `failed`.
       security: [fetch: [], admin: []]
       parameters:
         - $ref: "#/components/parameters/Bank"
@@ -991,7 +992,7 @@ paths:
             schema: {type: object, additionalProperties: false, required: [message_id], properties: {message_id: {type: string}, upload: {type: string, enum: [begun, failed, done], default: done}}}
             example: {message_id: TW20270105-9F2C01D47BE35A68}
       responses:
-        "200": {description: OK, content: {application/json: {schema: {type: object, properties: {reported: {type: boolean}}}}}}
+        "200": {description: OK, content: {application/json: {schema: {type: object, properties: {reported: {type: boolean}, ruled_on: {type: boolean}}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/banks/{bank}/files/{file}:
     get:

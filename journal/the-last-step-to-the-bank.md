@@ -42,7 +42,7 @@ For the children, a later run needs something that they all inherit and that it 
 | A session or process group | `setsid`, and job control | Ctrl-C no longer reaches the upload. |
 | A lock on an inherited file | `ssh` and Python's `subprocess`, which close what they inherit | |
 | A variable of the environment | `env -i`, `sudo` | The run would read other programs' environments, with their secrets. |
-| **A random limit on file locks** (`ulimit -x`) | only a program that sets that limit | None was found. Linux has not enforced it since 2.4, and shows it to anyone in `/proc/PID/limits`. |
+| **A random limit on file locks** (`ulimit -x`) | only a program that sets that limit | `su` sets it, so an upload now also has [a keeper](bugs/upload-under-su-outlives-the-lock.md). Linux has not enforced it since 2.4, and shows it to anyone in `/proc/PID/limits`. |
 
 An upload that succeeds is not searched, so a shared SSH connection that stays open stops nothing. After a failure it stops later runs until it ends, and they name it.
 A program that hands the file to a service that was already running has no child. Nothing on this host can see that delivery, so the manual forbids it.

@@ -723,3 +723,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [stopped-payout-is-listed-as-refused](stopped-payout-is-listed-as-refused.md) | A stopped payout was listed as `refused`, and its batch did not count it |
 | [stop-that-fits-no-decision](stop-that-fits-no-decision.md) | A stop with a slip succeeded, and stopped nobody |
 | [fast-clock-ends-a-stop](fast-clock-ends-a-stop.md) | One fast clock ended a stop early |
+| [ruled-unpaid-during-its-upload](ruled-unpaid-during-its-upload.md) | A transfer was ruled unpaid while its file could still be sent |
+| [upload-under-su-outlives-the-lock](upload-under-su-outlives-the-lock.md) | An upload under su was taken to have ended |
+| [failed-uploads-strand-every-bank-file](failed-uploads-strand-every-bank-file.md) | A transport that could not upload stranded every file |
+| [paused-bank-is-still-sent-its-files](paused-bank-is-still-sent-its-files.md) | A paused file bank was still sent its files |
+| [unconfirmed-fetch-sends-a-person-in-a-circle](unconfirmed-fetch-sends-a-person-in-a-circle.md) | A file whose fetch was never confirmed went round in a circle |

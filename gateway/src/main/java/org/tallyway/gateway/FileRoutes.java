@@ -78,7 +78,12 @@ record FileRoutes(Loop loop, Function<String, Optional<FileBank>> banks) {
         ? Problem.unavailable("This gateway's directory shows no hand-over of that file.")
             .response()
         : Response.json(
-            out -> out.writeBooleanField("reported", told == Fetched.Confirmed.REPORTED));
+            out -> {
+              out.writeBooleanField("reported", told == Fetched.Confirmed.REPORTED);
+              if (told == Fetched.Confirmed.RULED_ON) {
+                out.writeBooleanField("ruled_on", true);
+              }
+            });
   }
 
   private void at(Exchange call, Consumer<FileBank> work) {

@@ -2,14 +2,10 @@ package org.tallyway.cli.doubts;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.File;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
@@ -41,10 +37,14 @@ import picocli.CommandLine.Option;
 public final class FetchCommand extends Subcommand {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final String MESSAGE_ID = "message_id";
+  private static final String RULED_ON = "ruled_on";
+  private static final int MOST_TRIES_TO_BEGIN = 10;
+  private static final Duration BETWEEN_TRIES = Duration.ofSeconds(1);
 
   /**
    * While the bank's server is down, each run strands a file. One failure should not stop all
-   * wages, and a night of them should not strand hundreds.
+   * wages, and a night of them should not strand hundreds. The gateways count too, since the folder
+   * may be emptied between runs.
    */
   private static final int MOST_LEFTOVERS = 3;
 
@@ -76,7 +76,7 @@ public final class FetchCommand extends Subcommand {
   @Mixin Target target;
 
   @Override
-  protected Exit run() throws IOException {
+  protected Exit run() throws IOException, InterruptedException {
     if (target.trust().bank(bank).isEmpty()) {
       throw new Failure(
           Exit.USAGE, "there is no such bank", "Give its name as the trust file has it.");
@@ -89,7 +89,7 @@ public final class FetchCommand extends Subcommand {
           return saveAll(gateways, folder);
         }
       }
-      Path sender = find(program);
+      Path sender = UploadProgram.find(program);
       try (var lock = folder.lock()) {
         return sendAll(gateways, folder, sender, lock);
       }
@@ -103,25 +103,6 @@ public final class FetchCommand extends Subcommand {
     return Files.exists(target.party(party -> party.token(Token.FETCH)).token(Token.FETCH))
         ? target.token(Token.FETCH)
         : target.adminToken(target.trust().nodes(Role.GATEWAY).getFirst());
-  }
-
-  /** A file that is fetched for a program that cannot start would need a person. */
-  private static Path find(String program) {
-    Stream<Path> places =
-        program.contains("/")
-            ? Stream.of(Path.of(program))
-            : Arrays.stream(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
-                .map(folder -> Path.of(folder, program));
-    return places
-        .filter(file -> Files.isRegularFile(file) && Files.isExecutable(file))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new Failure(
-                    Exit.USAGE,
-                    "there is no program '" + program + "' that can be run",
-                    "Give --send one program, and put any arguments in a script."))
-        .toAbsolutePath();
   }
 
   private Exit saveAll(InTurn gateways, SendingFolder folder) throws IOException {
@@ -140,7 +121,7 @@ public final class FetchCommand extends Subcommand {
   }
 
   private Exit sendAll(InTurn gateways, SendingFolder folder, Path sender, SendingLock lock)
-      throws IOException {
+      throws IOException, InterruptedException {
     int leftovers = reviewLeftovers(gateways, folder);
     if (leftovers >= MOST_LEFTOVERS) {
       throw new Failure(
@@ -152,17 +133,15 @@ public final class FetchCommand extends Subcommand {
     for (JsonValue next = next(gateways); next.has(MESSAGE_ID); next = next(gateways)) {
       String messageId = next.text(MESSAGE_ID);
       Path file = folder.save(messageId, next.text("xml"));
-      try {
-        var _ = tell(gateways, messageId, Upload.BEGUN);
-      } catch (Problem unheard) {
-        // No later run may send it, and the gateways doubt a file that is not confirmed.
-        err().println("No gateway has heard that " + messageId + " is being sent.");
+      if (!mayBegin(gateways, folder, messageId)) {
+        continue;
       }
       if (!upload(sender, file, lock)) {
-        if (folder.setLeftoversAside().contains(messageId)) {
-          warnOf(folder.leftover(messageId));
+        if (Files.notExists(file)) {
+          // The program has taken it away, and a person may need it.
+          var _ = folder.save(messageId, next.text("xml"));
         }
-        var _ = isKnownToHaveArrived(gateways, messageId);
+        var _ = reviewLeftovers(gateways, folder);
         throw new Failure(
             Exit.UNKNOWN,
             sender + " failed on " + messageId,
@@ -175,40 +154,71 @@ public final class FetchCommand extends Subcommand {
     return leftovers == 0 ? Exit.DONE : Exit.UNKNOWN;
   }
 
-  /** Deletes those that the bank has reported on, names the others, and counts them. */
+  /**
+   * Until a gateway knows of the upload, a person may rule that the file's transfers are unpaid.
+   */
+  private boolean mayBegin(InTurn gateways, SendingFolder folder, String messageId)
+      throws IOException, InterruptedException {
+    for (int tries = 1; ; tries++) {
+      try {
+        if (!isRuledOn(tell(gateways, messageId, Upload.BEGUN), messageId)) {
+          return true;
+        }
+        folder.delete(folder.fileOf(messageId));
+        return false;
+      } catch (Problem unheard) {
+        if (tries == MOST_TRIES_TO_BEGIN) {
+          var _ = folder.setLeftoversAside();
+          throw new Failure(
+              Exit.UNKNOWN,
+              messageId + " was not sent, since no gateway heard that its upload would begin",
+              "Run this again once a gateway answers.");
+        }
+        Thread.sleep(BETWEEN_TRIES);
+      }
+    }
+  }
+
+  /**
+   * Tells the gateways of each, so that {@code status} names it. It deletes those that nobody may
+   * send, names the others, and counts them.
+   */
   private int reviewLeftovers(InTurn gateways, SendingFolder folder) throws IOException {
     int left = 0;
     for (String messageId : folder.setLeftoversAside()) {
-      if (isKnownToHaveArrived(gateways, messageId)) {
-        folder.delete(folder.leftover(messageId));
-      } else {
-        warnOf(folder.leftover(messageId));
-        left++;
+      Path leftover = folder.leftover(messageId);
+      String advice =
+          "Ask the bank. If it does not have the file, send that yourself, once. Then delete it.";
+      try {
+        JsonValue answer = tell(gateways, messageId, Upload.FAILED);
+        if (answer.bool("reported") || isRuledOn(answer, messageId)) {
+          folder.delete(leftover);
+          continue;
+        }
+      } catch (Problem unheard) {
+        advice =
+            "Send nothing yourself, since no gateway says whether its transfers are still to be paid. If their directory has lost the file's records, delete it.";
       }
+      err().println(leftover + " may have reached the bank, and is not sent again. " + advice);
+      left++;
     }
     return left;
   }
 
-  private void warnOf(Path leftover) {
-    err()
-        .println(
-            leftover
-                + " may have reached the bank, and is not sent again. Ask the bank. If it does not have the file, send that yourself, once. Then delete it.");
-  }
-
-  /** Tells the gateways of a leftover, so that {@code status} names it. */
-  private boolean isKnownToHaveArrived(InTurn gateways, String messageId) {
-    try {
-      return tell(gateways, messageId, Upload.FAILED).bool("reported");
-    } catch (Problem unheard) {
-      // The next run tells them again.
-      return false;
+  private boolean isRuledOn(JsonValue answer, String messageId) {
+    boolean ruledOn = answer.has(RULED_ON) && answer.bool(RULED_ON);
+    if (ruledOn) {
+      err()
+          .println(
+              messageId
+                  + " is deleted, since a person has ruled on a transfer in it. Send no copy of it. Rule on its other transfers with the bank's word.");
     }
+    return ruledOn;
   }
 
   private boolean upload(Path sender, Path file, SendingLock lock) {
     try {
-      return lock.run(new UploadProcess(sender, file, json ? Redirect.DISCARD : Redirect.INHERIT));
+      return lock.run(new UploadProcess(sender, file));
     } catch (IOException failure) {
       err().println(failure.getMessage());
       return false;

@@ -50,6 +50,10 @@ record SendingFolder(Path folder) {
         .toList();
   }
 
+  Path fileOf(String messageId) {
+    return folder.resolve(messageId + XML);
+  }
+
   Path leftover(String messageId) {
     return folder.resolve(messageId + XML + MAYBE_SENT);
   }
@@ -65,7 +69,7 @@ record SendingFolder(Path folder) {
 
   Path save(String messageId, String xml) throws IOException {
     Path part = folder.resolve(PART);
-    Path file = folder.resolve(messageId + XML);
+    Path file = fileOf(messageId);
     Files.write(part, xml.getBytes(UTF_8), StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
     Files.move(part, file, StandardCopyOption.ATOMIC_MOVE);
     DiskAppendFile.syncDirectory(folder);

@@ -1,5 +1,6 @@
 package org.tallyway.cli.doubts;
 
+import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -16,12 +17,12 @@ import java.util.regex.Pattern;
  * One run of the operator's upload program, which a later command can find with all that it has
  * started (journal/the-last-step-to-the-bank.md).
  *
- * <p>Its <em>mark</em> is a random limit on file locks. Linux does not enforce that limit, and
- * every descendant inherits it, even one that drops its parent, session, files and environment.
+ * <p>It runs below an {@link UploadKeeper}. In case that is killed, it also has a <em>mark</em>: a
+ * random limit on file locks, which Linux does not enforce, and which descendants inherit.
  */
 final class UploadProcess implements Closeable {
-  /** If this command dies before it has written a line, the program never runs. */
-  private static final String WHEN_TOLD = "ulimit -S -x \"$0\"; read -r _ && exec \"$@\"";
+  /** The command's own output lists the files that were sent. */
+  private static final String MARKED = "ulimit -S -x \"$0\"; exec \"$@\" >&2";
 
   private static final Pattern NOTE = Pattern.compile("([0-9]{1,18}) ([0-9]+)");
 
@@ -31,17 +32,27 @@ final class UploadProcess implements Closeable {
   private final long mark = ThreadLocalRandom.current().nextLong(1L << 40, 1L << 60);
   private final Process process;
 
+  private boolean succeeded;
+
   /** It does nothing until {@link #begin}. */
-  UploadProcess(Path program, Path file, Redirect output) throws IOException {
+  UploadProcess(Path program, Path file) throws IOException {
     process =
         new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-XX:-UsePerfData",
+                "-Xmx32m",
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                UploadKeeper.class.getName(),
                 "bash",
                 "-c",
-                WHEN_TOLD,
+                MARKED,
                 Long.toString(mark),
                 program.toString(),
                 file.toAbsolutePath().toString())
-            .redirectOutput(output)
             .redirectError(Redirect.INHERIT)
             .start();
   }
@@ -61,13 +72,17 @@ final class UploadProcess implements Closeable {
     try {
       process.getOutputStream().close();
     } finally {
-      process.onExit().join();
+      try (BufferedReader said = process.inputReader()) {
+        succeeded =
+            said.lines().noneMatch(UploadKeeper.OUTLIVED::equals)
+                && process.onExit().join().exitValue() == 0;
+      }
     }
   }
 
   /** Only once it is closed. */
   boolean succeeded() {
-    return process.exitValue() == 0;
+    return succeeded;
   }
 
   /** The program of such a note, or any process that it has started. */
@@ -81,6 +96,8 @@ final class UploadProcess implements Closeable {
     return ProcessHandle.of(Long.parseLong(noted.group(1)))
         .filter(its -> its.info().startInstant().orElse(notedAt).isBefore(notedAt.plus(SLACK)))
         .filter(UploadProcess::runs)
+        // A person who ended the keeper would leave the upload running.
+        .map(keeper -> keeper.descendants().filter(UploadProcess::runs).findFirst().orElse(keeper))
         .or(() -> anyWith(mark))
         // A process may have started another and ended while the first list was being read.
         .or(() -> anyWith(mark));

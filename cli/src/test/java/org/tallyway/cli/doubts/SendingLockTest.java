@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -27,7 +26,7 @@ class SendingLockTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "env -i setsid "})
+  @ValueSource(strings = {"", "env -i setsid ", "prlimit --locks=unlimited setsid "})
   void aChildOfAFailedUploadKeepsEveryRunOutUntilItEnds(String detached) throws Exception {
     Path slow = Files.createFile(folder.resolve("file.slow"));
     String script =
@@ -58,7 +57,8 @@ class SendingLockTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void anUploadFindsItselfNamedAndLeavesTheFolderFree(int exit) throws IOException {
-    String script = "[ \"$(cut -d' ' -f1 \"${1%/*}/.lock\")\" = $$ ] && touch \"$1.sent\"; exit ";
+    String script =
+        "[ \"$(cut -d' ' -f1 \"${1%/*}/.lock\")\" = $PPID ] && touch \"$1.sent\"; exit ";
     try (SendingLock lock = take()) {
       assertThat(lock.run(upload(script + exit))).isEqualTo(exit == 0);
     }
@@ -82,6 +82,6 @@ class SendingLockTest {
   private UploadProcess upload(String script) throws IOException {
     Path program = Files.writeString(folder.resolve("upload"), "#!/bin/sh\n" + script + "\n");
     Files.setPosixFilePermissions(program, PosixFilePermissions.fromString("rwx------"));
-    return new UploadProcess(program, folder.resolve("file"), Redirect.DISCARD);
+    return new UploadProcess(program, folder.resolve("file"));
   }
 }

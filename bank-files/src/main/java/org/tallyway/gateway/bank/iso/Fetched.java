@@ -15,6 +15,8 @@ public sealed interface Fetched {
     NOT_RECORDED,
     RECORDED,
     /** It is recorded, and the bank has reported on the file, so that has arrived. */
-    REPORTED
+    REPORTED,
+    /** A person has ruled on a transfer in it, so nobody may send it. */
+    RULED_ON
   }
 }

@@ -7,12 +7,14 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.ledgerapi.Departure;
 import org.tallyway.protocol.wire.InvalidException;
@@ -46,6 +48,11 @@ final class Fetching {
   /** Only in memory, since a ticket that a restore brought back would be honoured again. */
   private final Map<String, Begun> begun = new LinkedHashMap<>();
 
+  /**
+   * Those that stay in {@code ready} for a person, about which no fetch need ask the ledger again.
+   */
+  private final Set<String> refused = new HashSet<>();
+
   Fetching(
       Share share, Records records, Register register, StuckFiles stuck, Withdrawals withdrawals) {
     this.share = share;
@@ -70,7 +77,9 @@ final class Fetching {
         return answer.get();
       }
     }
-    for (String name : ready()) {
+    List<String> ready = ready();
+    refused.retainAll(ready.stream().map(Records::messageIdIn).collect(Collectors.toSet()));
+    for (String name : ready) {
       if (!inTime.getAsBoolean()) {
         return SILENCE;
       }
@@ -118,6 +127,9 @@ final class Fetching {
   /** Empty if this file is not to be handed over. */
   private Optional<Fetched> begin(Path file, String messageId, BooleanSupplier inTime)
       throws IOException {
+    if (refused.contains(messageId)) {
+      return refuse(messageId, file);
+    }
     byte[] xml = Files.readAllBytes(file);
     if (!records.knows(messageId)) {
       stuck.add(messageId, file, "is not handed over, since its records are lost." + BY_HAND);
@@ -150,12 +162,17 @@ final class Fetching {
     if (sifted != Withdrawals.Result.STAYS) {
       return answerTo(sifted);
     }
+    if (!names.values().stream().allMatch(Fetching::hasNotLeft)) {
+      // Another gateway that hands it over has moved it first.
+      if (!Folders.has(file)) {
+        return Optional.empty();
+      }
+      refused.add(messageId);
+      return refuse(messageId, file);
+    }
     records.touch(messageId, share.clock().instant());
     Files.move(file, records.draftOf(messageId), StandardCopyOption.ATOMIC_MOVE);
     Marks.sync(share.resolve(Share.READY));
-    if (!names.values().stream().allMatch(Fetching::hasNotLeft)) {
-      return refuse(messageId);
-    }
     var fresh =
         new Begun(messageId, xml, names, Departure.handedOver(messageId, records.uniqueName()));
     begun.put(messageId, fresh);
@@ -195,7 +212,7 @@ final class Fetching {
     }
     if (!whole) {
       begun.remove(messageId);
-      return refuse(messageId);
+      return refuse(messageId, records.draftOf(messageId));
     }
     records.touch(messageId, share.clock().instant());
     Files.write(handedMarkOf(messageId), new byte[0]);
@@ -211,10 +228,10 @@ final class Fetching {
     return Optional.of(SILENCE).filter(_ -> sifted == Withdrawals.Result.NO_ANSWER);
   }
 
-  private Optional<Fetched> refuse(String messageId) throws IOException {
+  private Optional<Fetched> refuse(String messageId, Path file) throws IOException {
     stuck.add(
         messageId,
-        records.draftOf(messageId),
+        file,
         "is not handed over, since the ledger has a hand-over or an outcome for a transfer in it, as after a restore, or has been rolled back."
             + BY_HAND);
     return Optional.empty();

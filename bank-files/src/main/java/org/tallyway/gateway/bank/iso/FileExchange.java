@@ -128,7 +128,7 @@ public final class FileExchange {
     outbox = new Outbox(share, records, register);
     withdrawals = new Withdrawals(share, records, register, stuck);
     fetching = new Fetching(share, records, register, stuck, withdrawals);
-    uploads = new Uploads(share, inbox);
+    uploads = new Uploads(share, records, inbox);
     outboxCheck = new OutboxCheck(outbox, inbox, stuck);
     gathering =
         new Gathering(
@@ -218,7 +218,12 @@ public final class FileExchange {
     try {
       if (isUsable()) {
         withdrawals.searchOn(inTime);
-        gathering.sendWhatIsDue(now, inTime);
+        // A file in ready can still wait, and one in the outbox cannot.
+        if (share.plainOutbox() && shortages.areNoted()) {
+          gathering.pause(now, inTime);
+        } else {
+          gathering.sendWhatIsDue(now, inTime);
+        }
         outboxCheck.lookAtNewFiles();
       }
     } catch (IOException | UncheckedIOException failure) {
@@ -261,10 +266,17 @@ public final class FileExchange {
   /** Gives the transport its next file. */
   Fetched fetch(BooleanSupplier inTime) {
     try {
-      return isUsable() ? fetching.next(inTime) : new Fetched.Unavailable(obstacle.orElseThrow());
+      Optional<String> why = isUsable() ? obstacleToFetching() : obstacle;
+      return why.isPresent() ? new Fetched.Unavailable(why.get()) : fetching.next(inTime);
     } catch (IOException | UncheckedIOException failure) {
       return new Fetched.Unavailable(share.troubleWith(failure));
     }
+  }
+
+  private Optional<String> obstacleToFetching() throws IOException {
+    return shortages.areNoted()
+        ? Optional.of("The bank is paused while there is a note in its unfunded folder.")
+        : uploads.obstacle();
   }
 
   /** The same, but what a cancellation has sent back to wait does not miss this transport. */
@@ -285,11 +297,9 @@ public final class FileExchange {
     try {
       if (isUsable() && fetching.hasHandedOver(messageId)) {
         // The note comes first, so that no crash leaves a file that nothing accounts for.
-        uploads.note(messageId, upload);
+        Fetched.Confirmed confirmed = uploads.note(messageId, upload);
         fetching.confirm(messageId);
-        return inbox.hasReportOn(messageId)
-            ? Fetched.Confirmed.REPORTED
-            : Fetched.Confirmed.RECORDED;
+        return confirmed;
       }
     } catch (IOException | UncheckedIOException failure) {
       warnOf(failure);
@@ -372,7 +382,13 @@ public final class FileExchange {
     try {
       return isUsable()
           ? new Rulings(
-                  share, records, register, disputes.lateExecutions(), forgotten, this::tracing)
+                  share,
+                  records,
+                  register,
+                  uploads,
+                  disputes.lateExecutions(),
+                  forgotten,
+                  this::tracing)
               .admit(rulings)
           : Collections.nCopies(rulings.size(), obstacle);
     } catch (IOException | UncheckedIOException failure) {

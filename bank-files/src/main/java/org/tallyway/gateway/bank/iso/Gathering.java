@@ -81,6 +81,15 @@ final class Gathering {
     sendPlanned(now, inTime);
   }
 
+  /**
+   * Finishes the file that it has begun, and keeps the others waiting without their going stale.
+   */
+  void pause(Instant now, BooleanSupplier inTime) throws IOException {
+    planned.clear();
+    noteThoseInTime(waiting.parts(), share.clock().instant());
+    sendPlanned(now, inTime);
+  }
+
   /** Sends at once the parts that were ready before, and says whether any has gone. */
   boolean sendTakenBack(Instant now, BooleanSupplier inTime) throws IOException {
     List<Part> parts =

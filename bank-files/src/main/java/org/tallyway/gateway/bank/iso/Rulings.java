@@ -27,6 +27,7 @@ final class Rulings {
   private final Share share;
   private final Records records;
   private final Register register;
+  private final Uploads uploads;
   private final Backlog lateExecutions;
   private final Supplier<Tracing> tracings;
   private final Tracing tracing;
@@ -37,12 +38,14 @@ final class Rulings {
       Share share,
       Records records,
       Register register,
+      Uploads uploads,
       Backlog lateExecutions,
       ForgottenAttempts forgotten,
       Supplier<Tracing> tracings) {
     this.share = share;
     this.records = records;
     this.register = register;
+    this.uploads = uploads;
     this.lateExecutions = lateExecutions;
     this.forgotten = forgotten;
     this.tracings = tracings;
@@ -62,12 +65,11 @@ final class Rulings {
         keep(ruling, traces);
       }
     }
-    // A report that was filed before the mark has not been compared with it.
+    // A report or an upload that was noted before the mark has not been compared with it.
     Tracing afterwards = tracings.get();
     for (int i = 0; i < rulings.size(); i++) {
       for (Trace trace : marked.get(i)) {
-        Optional<String> since =
-            banksWordAgainst(rulings.get(i), afterwards.of(trace.attempt(), false));
+        Optional<String> since = wordAgainst(rulings.get(i), afterwards.of(trace.attempt(), false));
         if (since.isPresent()) {
           records.forgetRuling(trace.attempt());
           obstacles.set(i, since);
@@ -106,7 +108,7 @@ final class Rulings {
               .formatted(ruling.attempt().reference(), here.get()));
     }
     for (Trace trace : traces) {
-      Optional<String> against = banksWordAgainst(ruling, trace);
+      Optional<String> against = wordAgainst(ruling, trace);
       if (against.isPresent()) {
         return against;
       }
@@ -121,6 +123,27 @@ final class Rulings {
     return ruling.ending() == Ending.EXECUTED
         ? Optional.empty()
         : barInLedger(ruling, traces.getFirst());
+  }
+
+  private Optional<String> wordAgainst(RulingOn ruling, Trace trace) throws IOException {
+    for (FileReports file : trace.files()) {
+      Optional<String> upload = uploadAgainst(ruling, file.messageId());
+      if (upload.isPresent()) {
+        return upload;
+      }
+    }
+    return banksWordAgainst(ruling, trace);
+  }
+
+  /** The bank's word that it lacks a transfer proves nothing while that may still come. */
+  private Optional<String> uploadAgainst(RulingOn ruling, String messageId) throws IOException {
+    return uploads
+        .noteOn(messageId)
+        .filter(_ -> ruling.ending() != Ending.EXECUTED)
+        .map(
+            note ->
+                "%s is in the file %s, which may yet be sent. End its upload, delete the transport's copy, and then delete %s. Only then ask the bank, and rule."
+                    .formatted(ruling.attempt().reference(), messageId, note));
   }
 
   private Optional<String> banksWordAgainst(RulingOn ruling, Trace trace) throws IOException {
@@ -155,6 +178,11 @@ final class Rulings {
       return Optional.of("This gateway cannot reach the ledger's quorum.");
     }
     String file = Departure.withoutTicket(name);
+    Optional<String> upload =
+        Departure.isFile(file) ? uploadAgainst(ruling, file) : Optional.empty();
+    if (upload.isPresent()) {
+      return upload;
+    }
     // A gateway has dropped a restored copy of a file that had left.
     boolean onlyCopyWasDropped =
         trace.answer() == BankAnswer.NOT_SEEN

@@ -31,8 +31,9 @@ final class StuckFiles {
    */
   void add(String messageId, Path file, String why) throws IOException {
     warnings.accept(file + " " + why);
-    if (!has(messageId)) {
-      Folders.write(folder, messageId, directory.relativize(file).toString());
+    String place = directory.relativize(file).toString();
+    if (!Folders.read(folder.resolve(messageId)).equals(Optional.of(place))) {
+      Folders.write(folder, messageId, place);
     }
   }
 

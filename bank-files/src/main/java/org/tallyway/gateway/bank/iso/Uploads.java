@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.tallyway.gateway.bank.Attempt;
 
 /**
  * Notes in {@code maybe-sent} on the files whose upload has not been seen to succeed. They lie here
@@ -20,21 +21,59 @@ final class Uploads {
   private static final Duration LONGEST_UPLOAD = Duration.ofMinutes(10);
   private static final int MOST_NAMED = 5;
 
+  /** While the bank's server is down, each fetch strands a file. */
+  private static final int MOST_UNFINISHED = 3;
+
   private final Share share;
   private final Inbox inbox;
+  private final Records records;
 
-  Uploads(Share share, Inbox inbox) {
+  Uploads(Share share, Records records, Inbox inbox) {
+    this.records = records;
     this.share = share;
     this.inbox = inbox;
   }
 
-  void note(String messageId, Upload upload) throws IOException {
+  /**
+   * It writes the note and then looks for rulings, and {@link Rulings} does the reverse, so one of
+   * the two sees the other.
+   */
+  Fetched.Confirmed note(String messageId, Upload upload) throws IOException {
     Path folder = share.resolve(FOLDER);
-    if (upload == Upload.DONE || inbox.hasReportOn(messageId)) {
+    boolean reported = inbox.hasReportOn(messageId);
+    if (upload == Upload.DONE || reported) {
       Files.deleteIfExists(folder.resolve(messageId));
-    } else {
-      Folders.write(folder, messageId, upload == Upload.BEGUN ? BEGUN : "failed\n");
+      return reported ? Fetched.Confirmed.REPORTED : Fetched.Confirmed.RECORDED;
     }
+    Folders.write(folder, messageId, upload == Upload.BEGUN ? BEGUN : "failed\n");
+    for (Attempt attempt : records.contentsOf(messageId)) {
+      if (records.rulingOn(attempt).isPresent()) {
+        Files.deleteIfExists(folder.resolve(messageId));
+        return Fetched.Confirmed.RULED_ON;
+      }
+    }
+    return Fetched.Confirmed.RECORDED;
+  }
+
+  /** The file's note, if an upload or a person may yet deliver the file. */
+  Optional<Path> noteOn(String messageId) throws IOException {
+    Path note = share.resolve(FOLDER).resolve(messageId);
+    return Folders.has(note) && !inbox.hasReportOn(messageId)
+        ? Optional.of(note)
+        : Optional.empty();
+  }
+
+  /** Why no further file is handed over, if none is. */
+  Optional<String> obstacle() throws IOException {
+    int unfinished = 0;
+    for (String messageId : Folders.names(share.resolve(FOLDER), "TW*")) {
+      unfinished += inbox.hasReportOn(messageId) ? 0 : 1;
+    }
+    return unfinished < MOST_UNFINISHED
+        ? Optional.empty()
+        : Optional.of(
+            "Nothing is fetched while the uploads of %s files have failed or not ended. Mend the upload, and see to the notes in %s."
+                .formatted(unfinished, share.resolve(FOLDER)));
   }
 
   /** Names those that a person must ask the bank about, to follow the bank's name in a sentence. */

@@ -90,6 +90,91 @@ class FetchingTest {
     assertThat(gateway.concerns("east")).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"BEGUN, false", "BEGUN, true", "FAILED, false", "FAILED, true"})
+  void noTransferIsRuledUnpaidWhileItsFileMayYetBeSent(Upload upload, boolean overrule) {
+    site.handOver(gateway, 1, 2);
+    String messageId = ((Fetched.File) gateway.fetch(() -> true)).messageId();
+    var _ = gateway.confirmFetched(messageId, upload);
+    site.roundAfter(3600, gateway);
+
+    for (Ending unpaid : List.of(Ending.REJECTED, Ending.RELEASED)) {
+      assertThat(rule(site.gateway(0), attempt(1), unpaid, overrule).orElseThrow())
+          .contains(messageId, "may yet be sent");
+    }
+    assertThat(gateway.confirmFetched(messageId, upload)).isEqualTo(Fetched.Confirmed.RECORDED);
+  }
+
+  @Test
+  void aCopyThatOutlastsItsNoteAndARulingIsNeverToBeSent() throws IOException {
+    site.handOver(gateway, 1, 2);
+    String messageId = ((Fetched.File) gateway.fetch(() -> true)).messageId();
+    var _ = gateway.confirmFetched(messageId, Upload.FAILED);
+    Files.delete(site.list("maybe-sent").getFirst());
+    assertThat(rule(gateway, attempt(2), Ending.REJECTED, true)).isEmpty();
+
+    assertThat(gateway.confirmFetched(messageId, Upload.FAILED))
+        .isEqualTo(Fetched.Confirmed.RULED_ON);
+    site.roundAfter(1, gateway);
+    assertThat(gateway.concerns("east")).isEmpty();
+  }
+
+  @Test
+  void anUploadThatBeginsWhileARulingIsAdmittedUndoesThat() throws IOException {
+    site.handOver(gateway, 1);
+    String messageId = ((Fetched.File) gateway.fetch(() -> true)).messageId();
+    Files.delete(transferFiles().getFirst());
+    var told = new ArrayList<Fetched.Confirmed>();
+    ledger.onceNamed = () -> told.add(site.gateway(0).confirmFetched(messageId, Upload.BEGUN));
+
+    assertThat(rule(gateway, attempt(1), Ending.REJECTED, true)).isPresent();
+    assertThat(told).containsExactly(Fetched.Confirmed.RECORDED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BEGUN", "FAILED"})
+  void threeUnfinishedUploadsStopFetchingUntilOneIsClearedUp(Upload upload) {
+    var files = new ArrayList<Fetched.File>();
+    for (int slot = 1; slot <= 4; slot++) {
+      site.handOver(gateway, slot);
+      if (site.gateway(0).fetch(() -> true) instanceof Fetched.File file) {
+        files.add(file);
+        var _ = gateway.confirmFetched(file.messageId(), upload);
+      }
+    }
+    assertThat(files).hasSize(3);
+
+    site.report(gateway, files.getFirst().xml(), "ACTC");
+    assertThat(referencesIn(fetchThrough(gateway))).containsExactly(attempt(4).reference());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPausedBankGetsNoFileAndItsTransfersOutlastALongPause(boolean plainOutbox)
+      throws IOException {
+    site.plainOutbox = plainOutbox;
+    FileExchange running = site.gateway(30);
+    site.handOver(running, 1);
+    site.roundAfter(1, running);
+    site.handOver(running, 2);
+    Path note = Folders.made(site.directory.resolve("unfunded")).resolve("TW1.txt");
+    List<String> before = plainOutbox ? site.fetch() : List.of();
+    Files.writeString(note, "");
+
+    for (int seconds : new int[] {1, 60, 7200}) {
+      site.roundAfter(seconds, running);
+      assertThat(running.fetch(() -> true)).isInstanceOf(Fetched.Unavailable.class);
+      assertThat(site.list("outbox")).isEmpty();
+    }
+    Files.delete(note);
+    site.roundAfter(60, running);
+
+    var all = new ArrayList<>(before);
+    all.addAll(plainOutbox ? site.fetch() : fetchAll(running));
+    assertThat(referencesIn(all))
+        .containsExactlyInAnyOrder(attempt(1).reference(), attempt(2).reference());
+  }
+
   @Test
   void aReportIsReadWhateverBytesItsNameHas() throws Exception {
     site.handOver(gateway, 1);
@@ -145,7 +230,16 @@ class FetchingTest {
     String name = lost.messageId() + ".xml";
     Files.move(
         site.folderOf(lost.xml()).resolve(name), site.directory.resolve("ready").resolve(name));
-    assertThat(fetchThrough(gateway)).isEmpty();
+    for (int round = 0; round < 2; round++) {
+      assertThat(fetchThrough(gateway)).isEmpty();
+      site.roundAfter(6, gateway);
+      assertThat(gateway.concerns("east"))
+          .as("where the manual has a person send it from")
+          .singleElement()
+          .asString()
+          .contains(site.directory.resolve("ready").resolve(name).toString());
+      assertThat(ask(gateway, 1)).containsExactly(BankAnswer.DISPUTED);
+    }
   }
 
   @Test

@@ -728,3 +728,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [failed-uploads-strand-every-bank-file](failed-uploads-strand-every-bank-file.md) | A transport that could not upload stranded every file |
 | [paused-bank-is-still-sent-its-files](paused-bank-is-still-sent-its-files.md) | A paused file bank was still sent its files |
 | [unconfirmed-fetch-sends-a-person-in-a-circle](unconfirmed-fetch-sends-a-person-in-a-circle.md) | A file whose fetch was never confirmed went round in a circle |
+| [row-outside-its-batch](row-outside-its-batch.md) | A payout seemed to wait in a batch that lacked it |
+| [payday-of-claw-backs-lets-a-reissue-leave](payday-of-claw-backs-lets-a-reissue-leave.md) | A reissue left in its file while a payday's reviews went first |
+| [a-throw-halts-or-ends-work-in-silence](a-throw-halts-or-ends-work-in-silence.md) | A bug in a read would have halted each leader in turn |

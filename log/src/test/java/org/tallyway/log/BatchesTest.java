@@ -75,7 +75,8 @@ class BatchesTest {
     engine.send(IN_BATCH, file);
 
     assertThat(engine.send(IN_BATCH, file)).allMatch(RigEngine::isWithheld);
-    assertThat(engine.send(new Origin("engine", "other"), file)).allMatch(RigEngine::isWithheld);
+    assertThat(engine.send(new Origin("engine", "other"), file))
+        .allMatch(result -> isRefused(result, DecisionResult.Refusal.ID_CONFLICT));
     assertThat(engine.send(file)).allMatch(RigEngine::isWithheld);
     assertThat(rig.clock.await(rig.send(rig.node(1), file))).allMatch(RigEngine::isWithheld);
     assertThat(

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.brakes.BatchSums;
 import org.tallyway.client.payout.Payout;
+import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.WaitReason;
@@ -94,6 +95,21 @@ class ChangedOutcomesTest {
 
     assertThat(log.listed()).isEmpty();
     assertThat(log.executed).containsOnly("wage", "wagea", "wageb", "later", "latera", "laterb");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "first"})
+  void anUnsentPayoutIsNotSaidToWaitInABatchThatLacksIt(String own) {
+    List<Decision> early = List.of(decision("release", Kind.RELEASE, 10, "later"));
+    log.engine().send(new Origin("engine", own), early);
+
+    assertThat(log.engine().send(new Origin("engine", "second"), early).getFirst())
+        .isInstanceOfSatisfying(
+            PayoutResult.NotLogged.class,
+            refused ->
+                assertThat(refused.toString()).contains("ID_CONFLICT", "outside this batch"));
+    assertThat(log.engine().send(new Origin("engine", own), early).getFirst())
+        .isInstanceOf(PayoutResult.Logged.class);
   }
 
   @Test

@@ -1,10 +1,16 @@
 package org.tallyway.log;
 
+import org.tallyway.log.state.Command;
+import org.tallyway.client.payout.PayoutResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallyway.log.RefRig.decision;
 import static org.tallyway.log.RefRig.successor;
 
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.tallyway.log.book.StoredBook;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -27,6 +33,51 @@ class FollowersInFilesTest {
     assertIsLeftToAPerson("again");
     new Caller(log.rig).cancel(log.rig.node(2), "again");
     assertThat(log.listed()).isEmpty();
+  }
+
+  @Test
+  void soItIsAheadOfAPaydaysRoutineReviews() {
+    List<Integer> workers = IntStream.range(0, 4000).boxed().toList();
+    log.engine().send(workers.stream().map(n -> ofWorker(n, Kind.PAY, null)).toList());
+    List<Long> slots =
+        log.engine().send(workers.stream().map(n -> ofWorker(n, Kind.CLAWBACK, "pay-" + n)).toList()).stream()
+            .map(result -> ((PayoutResult.Logged) result).issued().slot())
+            .toList();
+    replaceTheWage();
+    log.undo("wage");
+    while (unreviewed() == 0) {
+      log.rig.run(0.001);
+    }
+    // As if the claw-backs had all ended in that moment.
+    byte[] marking = new Command.ReviewOlder(slots, StoredBook.ALL_REVIEWED).toBytes();
+    log.rig.clock.await(log.rig.node(0).core.lane().submit(marking));
+    assertThat(log.rig.gateway.wantedBack).isEmpty();
+
+    for (int millis = 0; log.rig.gateway.wantedBack.isEmpty(); millis++) {
+      assertThat(millis).isLessThan(30_000);
+      log.rig.run(0.001);
+    }
+
+    assertThat(unreviewed()).isGreaterThan(2000);
+  }
+
+  private int unreviewed() {
+    RigNode node = log.rig.node(0);
+    return log.rig
+        .clock
+        .await(
+            node.core
+                .lane()
+                .consult(
+                    book -> book.written().dueFor(StoredBook.Review.ALL, 0, Integer.MAX_VALUE),
+                    (_, found) -> found.items().size(),
+                    node.loop))
+        .orElseThrow();
+  }
+
+  private static Decision ofWorker(int n, Kind kind, @Nullable String ref) {
+    return new Decision(
+        kind.code() + "-" + n, "w" + n, kind, 10, "EUR", Rig.BANK, "A" + n, null, null, ref);
   }
 
   @Test

@@ -41,7 +41,9 @@ final class Conflicts {
     if (!json.peekText("reason").equals(Optional.of(CODE)) || json.has("outcome")) {
       return line;
     }
-    return refusal(json.number("line"), json.text("id"), json.text("id"), DETAIL).json();
+    // A row that cannot join a batch has the same content, and the log says what may become of it.
+    String detail = json.peekText("detail").filter(own -> own.contains("batch")).orElse(DETAIL);
+    return refusal(json.number("line"), json.text("id"), json.text("id"), detail).json();
   }
 
   /** The line for a row whose payment may be the decision that was logged as {@code loggedAs}. */

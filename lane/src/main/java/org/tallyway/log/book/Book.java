@@ -235,7 +235,13 @@ public final class Book {
       }
     } else if (mayFollow) {
       // Its claim may have come after the review of what it follows, and a file can be recalled.
-      change.filter(now -> now.outcome() == PaymentOutcome.AT_BANK).ifPresent(this::noteOverturned);
+      change
+          .filter(now -> now.outcome() == PaymentOutcome.AT_BANK)
+          .ifPresent(
+              now -> {
+                noteOverturned(now);
+                unwritten.put(Keys.FOLLOWER_AT_BANK.of(now.slot()), NOTHING);
+              });
     }
   }
 
@@ -375,7 +381,11 @@ public final class Book {
     }
     if (fact.kind() == Fact.Kind.REOPENED) {
       fact.offsets().stream()
-          .forEach(at -> unwritten.put(Keys.OVERTURNED.of(first + at), REVIEW_TWICE));
+          .forEach(
+              at -> {
+                unwritten.put(Keys.OVERTURNED.of(first + at), REVIEW_TWICE);
+                unwritten.put(Keys.CHANGED_OUTCOME.of(first + at), NOTHING);
+              });
       return;
     }
     if (!toChange(first).hasAll(fact.offsets())) {
@@ -440,6 +450,7 @@ public final class Book {
               news -> {
                 announce(news);
                 noteOverturned(news);
+                unwritten.put(Keys.CHANGED_OUTCOME.of(news.slot()), NOTHING);
               });
     }
   }
@@ -476,6 +487,11 @@ public final class Book {
           unwritten.put(mark, NOTHING);
         } else if (stands(seen)) {
           unwritten.delete(mark);
+          for (Keys pressing : List.of(Keys.CHANGED_OUTCOME, Keys.FOLLOWER_AT_BANK)) {
+            if (store.get(pressing.of(seen.slot())) != null) {
+              unwritten.delete(pressing.of(seen.slot()));
+            }
+          }
         }
       }
       publish();

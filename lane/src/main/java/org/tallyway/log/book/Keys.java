@@ -36,6 +36,10 @@ enum Keys {
   RESERVING_FROM('Y'),
   /** By slot. Present from a change that may bear on a listing until the leader has reviewed it. */
   OVERTURNED('X'),
+  /** By slot. Empty, and present beside that mark if a final outcome has changed. */
+  CHANGED_OUTCOME('!'),
+  /** The same for a follower that has reached its bank. */
+  FOLLOWER_AT_BANK('?'),
   /** One record, the slot from which older releases' returns may lack that mark. */
   UNREVIEWED_FROM('V'),
   /** By slot: the {@link Listing.Grounds} of an executed decision that has been listed. */

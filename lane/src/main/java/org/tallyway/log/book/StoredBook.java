@@ -322,9 +322,24 @@ public final class StoredBook {
     return store.get(Keys.GIVEN.of(slot)) != null;
   }
 
-  /** Up to {@code limit} decisions that are due for a review, from a slot on. */
-  public Found overturned(long fromSlot, int limit) {
-    List<Long> slots = numbers(Keys.OVERTURNED, fromSlot, limit);
+  /**
+   * The lines of the decisions that are due for a review. A bank file may wait on the first two.
+   */
+  public enum Review {
+    CHANGED_OUTCOMES(Keys.CHANGED_OUTCOME),
+    FOLLOWERS_AT_BANKS(Keys.FOLLOWER_AT_BANK),
+    ALL(Keys.OVERTURNED);
+
+    private final Keys marks;
+
+    Review(Keys marks) {
+      this.marks = marks;
+    }
+  }
+
+  /** Up to {@code limit} decisions of one line, from a slot on. */
+  public Found dueFor(Review line, long fromSlot, int limit) {
+    List<Long> slots = numbers(line.marks, fromSlot, limit);
     return new Found(
         get(slots).stream().flatMap(Optional::stream).toList(),
         slots.size() < limit ? OptionalLong.empty() : OptionalLong.of(slots.getLast() + 1));

@@ -1,14 +1,17 @@
 package org.tallyway.log.state;
 
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.pack.ColdRead;
@@ -23,6 +26,7 @@ import org.tallyway.replication.Outcome;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.Replication;
 import org.tallyway.replication.StateMachine;
+import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.Loop;
 
 /** This node's replica of one lane, whose machine is replaced when its files are repaired. */
@@ -220,18 +224,40 @@ public final class Lane {
                     found ->
                         reader.execute(
                             () ->
-                                ColdRead.RECEIPTS.run(
-                                    () ->
-                                        found.flatMap(
-                                            value -> store.read(() -> read.apply(store, value))),
-                                    reader,
-                                    answer::complete)));
+                                readOrReport(
+                                        () ->
+                                            found.flatMap(
+                                                value ->
+                                                    store.read(() -> read.apply(store, value))),
+                                        reader)
+                                    .thenAccept(answer::complete)));
     loop.execute(
         () ->
             machine()
                 .map(LaneMachine::store)
                 .ifPresentOrElse(asking, () -> answer.complete(Optional.empty())));
     return answer;
+  }
+
+  /**
+   * A read that meets a bug halts nothing, since each later leader would meet the same payout. A
+   * failing disk or a lack of memory does.
+   */
+  private static <U> CompletableFuture<Optional<U>> readOrReport(
+      Supplier<Optional<U>> read, Executor reader) {
+    return CompletableFuture.completedFuture(read)
+        .thenCompose(its -> ColdRead.RECEIPTS.run(its, reader))
+        .exceptionally(
+            thrown -> {
+              Throwable failure =
+                  thrown instanceof CompletionException ? thrown.getCause() : thrown;
+              if (failure instanceof Error || failure instanceof UncheckedIOException) {
+                throw Halt.because("a read of the lane failed", failure);
+              }
+              System.getLogger(Lane.class.getName())
+                  .log(System.Logger.Level.ERROR, "A read of the lane failed.", failure);
+              return Optional.empty();
+            });
   }
 
   /** The machine's archive, on the same terms. */

@@ -204,7 +204,7 @@ public final class Errands implements Queues {
 
   private void run(Try last) {
     if (!last.tour().over) {
-      Rounds.orElse(new Errand.Step(false, false), last.errand().step())
+      Rounds.begun(new Errand.Step(false, false), last.errand()::step)
           .thenAcceptAsync(step -> stepped(last, step), world.loop());
     }
   }

@@ -3,12 +3,14 @@ package org.tallyway.log.intake;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.log.book.Ask;
@@ -21,11 +23,13 @@ import org.tallyway.log.dispatch.Payable;
 import org.tallyway.log.link.Gate;
 import org.tallyway.log.link.Gateways;
 import org.tallyway.log.link.PayoutWorld;
+import org.tallyway.log.link.StoredReceipts;
 import org.tallyway.log.query.LaneAnswers;
 import org.tallyway.log.ref.RefVerdict;
 import org.tallyway.log.refs.RefLookUp;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
+import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.replication.Outcome;
@@ -58,7 +62,9 @@ final class RepeatedPayouts {
   /** {@code asked} says that this request has had the book record that they are to be paid. */
   private record Asking(Repeats.Lot lot, boolean asked) {}
 
-  private record Booked(List<Optional<Tracked>> rows, ResultDates dates) {}
+  /** {@code batches} has the batch of each slot that a batch's row names. */
+  private record Booked(
+      List<Optional<Tracked>> rows, ResultDates dates, Map<Long, String> batches) {}
 
   /** {@code allowed} is how long it may be sent for, from when the book was read, if at all. */
   private record Known(Repeats.Row row, LaneAnswers.Stored stored, Optional<Duration> allowed) {}
@@ -145,7 +151,10 @@ final class RepeatedPayouts {
         .thenCompose(
             current ->
                 current
-                    ? lane.readBook(book -> read(book, slots), (_, read) -> read, readers)
+                    ? lane.readBook(
+                        book -> read(book, slots),
+                        (store, read) -> withBatches(read, store, all),
+                        readers)
                     : CompletableFuture.completedFuture(Optional.empty()))
         .thenCompose(
             booked -> {
@@ -171,7 +180,29 @@ final class RepeatedPayouts {
 
   private Booked read(StoredBook book, List<Long> slots) {
     List<Optional<Tracked>> rows = book.get(slots);
-    return new Booked(rows, ResultDates.read(book, rows, rules));
+    return new Booked(rows, ResultDates.read(book, rows, rules), Map.of());
+  }
+
+  private Booked withBatches(Booked booked, LaneStore store, List<Asking> all) {
+    var stored = new StoredReceipts(store, world.operator());
+    Map<Long, String> batches = new HashMap<>(0);
+    for (Asking asking : all) {
+      if (!asking.lot().call().origin().batch().isEmpty()) {
+        for (Repeats.Row row : asking.lot().rows()) {
+          batches.put(row.at().slot(), stored.origin(row.at().slot()).batch());
+        }
+      }
+    }
+    return new Booked(booked.rows(), booked.dates(), batches);
+  }
+
+  /** It would read as waiting in this batch, and be paid whatever becomes of that. */
+  private static boolean isUnsentElsewhere(Repeats.Lot lot, Tracked had, Booked booked) {
+    String batch = lot.call().origin().batch();
+    return !batch.isEmpty()
+        && had.asked()
+        && had.outcome() == PaymentOutcome.NOT_SENT
+        && !batch.equals(booked.batches().get(had.slot()));
   }
 
   private static void fail(Repeats.Lot lot, boolean inDoubt) {
@@ -192,7 +223,11 @@ final class RepeatedPayouts {
       List<Repeats.Row> unasked = new ArrayList<>();
       for (Repeats.Row row : lot.rows()) {
         Optional<Tracked> tracked = book.next();
-        if (asking.asked() || tracked.filter(had -> had.asked() || had.isFinished()).isPresent()) {
+        if (tracked.filter(had -> isUnsentElsewhere(lot, had, booked)).isPresent()) {
+          countOut(lot, 1);
+          lot.with(List.of(row)).end(_ -> inAnotherBatch(row.whole().id()));
+        } else if (asking.asked()
+            || tracked.filter(had -> had.asked() || had.isFinished()).isPresent()) {
           long slot = row.at().slot();
           var stored =
               new LaneAnswers.Stored(
@@ -210,6 +245,13 @@ final class RepeatedPayouts {
     }
     askLedger(hurried, true, readAt);
     askLedger(patient, false, readAt);
+  }
+
+  private static DecisionResult inAnotherBatch(String id) {
+    return new DecisionResult.Refused(
+        id,
+        DecisionResult.Refusal.ID_CONFLICT,
+        "This payout was logged outside this batch, and cannot join it. It may still be paid, so look it up or cancel it, and use no new id.");
   }
 
   /** An engine's repeat is no person's word, so what waits for one is only reported. */

@@ -1,9 +1,12 @@
 package org.tallyway.log.refs;
 
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -58,7 +61,9 @@ public final class OverturnedOutcomes implements Errand {
   private final Notes notes;
   private final Questions questions;
   private final FollowerRecall recall;
-  private long nextSlot;
+
+  /** Where each line goes on. Used by one step at a time. */
+  private final Map<StoredBook.Review, Long> nextSlots = new EnumMap<>(StoredBook.Review.class);
 
   /** A new leader reviews once what is listed, which an older release may have left there. */
   private OptionalLong nextListed = OptionalLong.of(0);
@@ -88,7 +93,7 @@ public final class OverturnedOutcomes implements Errand {
       return olderAreSearched ? leftAtBanks.markNext() : searchOlder();
     }
     listedHadTurn = nextListed.isPresent() && !listedHadTurn;
-    return listedHadTurn ? reviewListed(nextListed.getAsLong()) : reviewMarked(nextSlot);
+    return listedHadTurn ? reviewListed(nextListed.getAsLong()) : reviewMarked();
   }
 
   private CompletableFuture<Step> markOlder() {
@@ -141,21 +146,32 @@ public final class OverturnedOutcomes implements Errand {
                         world.loop()));
   }
 
-  private CompletableFuture<Step> reviewMarked(long from) {
-    return read(book -> book.overturned(from, AT_ONCE), 0)
+  /** Some of each line, so that a payday's routine reviews keep no changed outcome waiting. */
+  private StoredBook.Found nextMarked(StoredBook book) {
+    Map<Long, Tracked> due = new TreeMap<>();
+    OptionalLong more = OptionalLong.empty();
+    for (StoredBook.Review line : StoredBook.Review.values()) {
+      StoredBook.Found found = book.dueFor(line, nextSlots.getOrDefault(line, 0L), AT_ONCE);
+      found.items().forEach(each -> due.put(each.slot(), each));
+      nextSlots.put(line, found.next().orElse(0));
+      more = more.isPresent() ? more : found.next();
+    }
+    return new StoredBook.Found(List.copyOf(due.values()), more);
+  }
+
+  private CompletableFuture<Step> reviewMarked() {
+    return read(this::nextMarked, 0)
         .thenComposeAsync(
-            lot -> {
-              nextSlot = lot.next().orElse(0);
-              return review(lot.all())
-                  .thenCompose(
-                      ended ->
-                          ended.isEmpty()
-                              ? CompletableFuture.completedFuture(false)
-                              : notes.submit(new Command.EndReviews(ended)))
-                  .thenApply(
-                      entered ->
-                          new Step(entered, lot.next().isPresent() || !leftAtBanks.areMarked()));
-            },
+            lot ->
+                review(lot.all())
+                    .thenCompose(
+                        ended ->
+                            ended.isEmpty()
+                                ? CompletableFuture.completedFuture(false)
+                                : notes.submit(new Command.EndReviews(ended)))
+                    .thenApply(
+                        entered ->
+                            new Step(entered, lot.next().isPresent() || !leftAtBanks.areMarked())),
             world.loop());
   }
 

@@ -731,3 +731,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [row-outside-its-batch](row-outside-its-batch.md) | A payout seemed to wait in a batch that lacked it |
 | [payday-of-claw-backs-lets-a-reissue-leave](payday-of-claw-backs-lets-a-reissue-leave.md) | A reissue left in its file while a payday's reviews went first |
 | [a-throw-halts-or-ends-work-in-silence](a-throw-halts-or-ends-work-in-silence.md) | A bug in a read would have halted each leader in turn |
+| [older-settlement-overrules-a-return](older-settlement-overrules-a-return.md) | A late report of a settlement made a returned wage read paid |

@@ -1,7 +1,5 @@
 package org.tallyway.log;
 
-import org.tallyway.log.state.Command;
-import org.tallyway.client.payout.PayoutResult;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallyway.log.RefRig.decision;
 import static org.tallyway.log.RefRig.successor;
@@ -10,7 +8,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.log.book.StoredBook;
+import org.tallyway.log.state.Command;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -40,7 +40,10 @@ class FollowersInFilesTest {
     List<Integer> workers = IntStream.range(0, 4000).boxed().toList();
     log.engine().send(workers.stream().map(n -> ofWorker(n, Kind.PAY, null)).toList());
     List<Long> slots =
-        log.engine().send(workers.stream().map(n -> ofWorker(n, Kind.CLAWBACK, "pay-" + n)).toList()).stream()
+        log
+            .engine()
+            .send(workers.stream().map(n -> ofWorker(n, Kind.CLAWBACK, "pay-" + n)).toList())
+            .stream()
             .map(result -> ((PayoutResult.Logged) result).issued().slot())
             .toList();
     replaceTheWage();

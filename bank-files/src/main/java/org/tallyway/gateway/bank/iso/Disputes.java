@@ -83,7 +83,7 @@ final class Disputes {
         boolean isNewTurn = reverses && before.lackWordingOf(newest, attempt);
         if (latest.addsTo(earlier) || isNewTurn) {
           isNews = true;
-          if (listed) {
+          if (listed && !all.outdate(newest, attempt)) {
             keepForLedger(attempt, newest.codeOf(attempt), latest, said, ruled);
             if (isNewTurn && takesBackReturn(latest, attempt, before)) {
               returns.remove(attempt.reference());

@@ -167,10 +167,24 @@ final class FileReports {
 
   /** What the latest report that calls a transfer paid or unpaid says of it. */
   Optional<TransferReports> lastWordOn(Attempt attempt) {
-    return reports.reversed().stream()
-        .map(report -> in(report, attempt))
-        .filter(said -> said.hasSettlement() || said.callsUnpaid())
-        .findFirst();
+    return reports.stream()
+        .filter(report -> in(report, attempt).hasSettlement() || in(report, attempt).callsUnpaid())
+        .reduce((last, next) -> next.isOlderThan(last) ? last : next)
+        .map(report -> in(report, attempt));
+  }
+
+  /**
+   * Whether the bank's own times show that it has since sent back what one settles, or the reverse.
+   */
+  boolean outdate(StatusReport older, Attempt attempt) {
+    boolean settles = in(older, attempt).hasSettlement();
+    return reports.stream()
+        .filter(
+            report ->
+                settles
+                    ? in(report, attempt).isSentBack()
+                    : in(report, attempt).hasSettlement() && on(attempt).isSettled())
+        .anyMatch(older::isOlderThan);
   }
 
   /** Whether a further report gives a transfer a status or code that none of these has. */

@@ -326,4 +326,27 @@ class LaterReportsTest {
 
     assertThat(String.join(" ", gateway.returnsBut(List.of()).keySet())).isEqualTo(told);
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10 RJCT AC04; 09 ACSC, ''",
+    "08 ACSC; 10 RJCT AC04; 09 ACCC, TW3FA91C-0-1",
+    "10 ACSC; 09 RJCT AC04, ''"
+  })
+  void aReportThatComesLateOverrulesNoNewerOne(String hoursAndWords, String returned)
+      throws IOException {
+    String file = site.send(gateway, 1, 2);
+
+    for (String each : hoursAndWords.split("; ", -1)) {
+      String hour = each.substring(0, 2);
+      String report = Iso20022.report(file, "", attempt(1).reference() + each.substring(2));
+      site.deliver(hour + ".xml", report.replace("T09:", "T" + hour + ":"));
+      gateway.collectReports();
+      gateway.tellOfLateExecutions();
+    }
+
+    assertThat(String.join(" ", gateway.returnsBut(List.of()).keySet())).isEqualTo(returned);
+    assertThat(site.register.executedLate).isEmpty();
+    assertThat(gateway.openDisputes()).isOne();
+  }
 }

@@ -1,0 +1,13 @@
+# A late report of a settlement made a returned wage read paid
+
+**Found by** independent testing of 0.5.0's connectors on real processes.
+
+**How it showed.** A file bank settled a wage and sent it back an hour later. The settlement's report reached the inbox last. The wage went from `returned` or `rejected` to `paid`, and its reissue was refused.
+
+**Cause.** `Disputes` took the order of filing for the bank's order. Only acceptances were compared by the reports' own times.
+
+**Fix.** A report tells the ledger nothing if the bank's times show that a filed one has outdated it. That goes for the reverse too, where an old rejection made a paid wage `returned`, and so invited a second payment. A person still gets the note. Equal or missing times fall back on the order of filing.
+
+**What remains.** A settlement and its return that are read together leave the wage in doubt until a person rules.
+
+**Test.** `LaterReportsTest.aReportThatComesLateOverrulesNoNewerOne`.

@@ -168,7 +168,7 @@ paths:
       operationId: resumePayouts
       tags: [engine, log]
       summary: Pay what waits for a person and was never sent
-      description: To resume all of a bank, list its payouts and give their ids. A repeat pays nothing twice, and with `seen_at_ms` it ends no later listing. What is over a limit needs another caller than its sender, who gets 403 `own_payout` if nothing else is resumed. Likewise a payout that a stop covers gets 409 `conflict`.
+      description: To resume all of a bank, list its payouts and give their ids. A repeat pays nothing twice, and with `seen_at_ms` it ends no later listing. What is over a limit needs another caller than its sender, who gets 403 `own_payout` if nothing else is resumed. Likewise a payout that a stop covers gets 409 `conflict`, and so does a finished one that has been listed before, unless `seen_at_ms` has it.
       security: [log: []]
       requestBody:
         required: true
@@ -617,7 +617,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [reason], properties: {reason: {type: string}, bank: {type: string}}}
+            schema: {type: object, required: [reason], properties: {reason: {type: string}, bank: {type: string}, seen: {$ref: "#/components/schemas/SeenLifting"}}}
             example: {reason: the engine pays too much, bank: bank-3}
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [id, already_granted, references], properties: {id: {type: string}, already_granted: {type: integer, description: Payments that were granted earlier and have no outcome yet.}, references: {type: array, description: The first 500 of those in each shard., items: {type: string}}}}}}}
@@ -629,7 +629,7 @@ paths:
       description: "Needs `read`, `freeze` or `approve`. `complete` is false unless every shard has just confirmed the list, and the lane or a shard is sure of it."
       security: [log: []]
       responses:
-        "200": {description: OK, content: {application/json: {schema: {type: object, required: [freezes, complete], properties: {freezes: {type: array, items: {type: object, required: [id, reason, caller, at_ms], properties: {id: {type: string}, bank: {type: string}, reason: {type: string}, caller: {type: string}, at_ms: {type: integer}}}}, complete: {type: boolean}}}}}}
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [freezes, complete], properties: {seen: {$ref: "#/components/schemas/SeenLifting"}, freezes: {type: array, items: {type: object, required: [id, reason, caller, at_ms], properties: {id: {type: string}, bank: {type: string}, reason: {type: string}, caller: {type: string}, at_ms: {type: integer}}}}, complete: {type: boolean}}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/freezes/{id}:
     delete:
@@ -655,7 +655,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [reason], properties: {worker: {type: string}, account: {type: string}, reason: {type: string}, expires_at_ms: {type: integer}}}
+            schema: {type: object, required: [reason], properties: {worker: {type: string}, account: {type: string}, reason: {type: string}, expires_at_ms: {type: integer}, seen: {$ref: "#/components/schemas/SeenLifting"}}}
             example: {worker: w-90417, reason: stolen phone}
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/Stop"}}}}
@@ -667,7 +667,7 @@ paths:
       description: "Needs `read`, `freeze` or `approve`."
       security: [log: []]
       responses:
-        "200": {description: OK, content: {application/json: {schema: {type: object, required: [stops], properties: {stops: {type: array, items: {$ref: "#/components/schemas/Stop"}}}}}}}
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [stops], properties: {seen: {$ref: "#/components/schemas/SeenLifting"}, stops: {type: array, items: {$ref: "#/components/schemas/Stop"}}}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/stops/{id}:
     delete:
@@ -2070,6 +2070,7 @@ components:
         reason: {type: string}
         used: {type: array, description: "In the answer to GET, unless a lane or the board is out of reach: what counts towards each hourly limit now. An order may carry it, to no effect.", items: {type: object, required: [bank, currency, used_minor], properties: {bank: {type: string}, currency: {type: string}, used_minor: {$ref: "#/components/schemas/Count"}}}}
 
+    SeenLifting: {type: string, description: "The last lifting that a list shows, or `0` for none. An order that has it gets 409 `conflict` if the same order was lifted later, so that a late copy does nothing."}
     Stop:
       type: object
       required: [id, reason, caller, at_ms]

@@ -732,3 +732,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [payday-of-claw-backs-lets-a-reissue-leave](payday-of-claw-backs-lets-a-reissue-leave.md) | A reissue left in its file while a payday's reviews went first |
 | [a-throw-halts-or-ends-work-in-silence](a-throw-halts-or-ends-work-in-silence.md) | A bug in a read would have halted each leader in turn |
 | [older-settlement-overrules-a-return](older-settlement-overrules-a-return.md) | A late report of a settlement made a returned wage read paid |
+| [held-up-order-comes-back](held-up-order-comes-back.md) | A freeze and a stop that were left with a frozen node stood again after their lifting |
+| [resume-by-id-hides-a-refund](resume-by-id-hides-a-refund.md) | A repeated resumption by id hid a refund |

@@ -329,7 +329,7 @@ class StopGateTest {
   private static Decision row(
       String id, String worker, Kind kind, long amount, @Nullable String ref) {
     return new Decision(
-        id, worker, kind, amount, "EUR", Rig.BANK, "A" + worker.length(), null, ref, null);
+        id, worker, kind, amount, "EUR", Rig.BANK, "A" + worker.length(), null, null, ref);
   }
 
   private void send(Decision row, String batch) {

@@ -5,11 +5,11 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Notices that a loop has stood still. A request that is read just afterwards may have lain in its
- * socket all that time, while its sender gave up and went on elsewhere. Used on one loop.
+ * socket all that time, while its sender gave up and went on elsewhere. Any thread may ask.
  */
 public final class Standstills {
   /** To read what the sockets hold. */
-  private static final long CATCHING_UP_NANOS = Duration.ofMillis(500).toNanos();
+  public static final Duration CATCHING_UP = Duration.ofMillis(500);
 
   private final Loop loop;
   private final long longestNanos;
@@ -31,17 +31,17 @@ public final class Standstills {
   }
 
   /** Whether a request that was read at this time may have been sent before a standstill. */
-  public boolean mayHaveDelayed(long readAtNanos) {
+  public synchronized boolean mayHaveDelayed(long readAtNanos) {
     noteRunning();
     return readAtNanos - caughtUpAt < 0;
   }
 
-  private void noteRunning() {
+  private synchronized void noteRunning() {
     long nanos = loop.nanoTime();
     long utcMillis = loop.utcMillis();
     if (nanos - ranAtNanos > longestNanos
         || TimeUnit.MILLISECONDS.toNanos(utcMillis - ranAtUtcMillis) > longestNanos) {
-      caughtUpAt = nanos + CATCHING_UP_NANOS;
+      caughtUpAt = nanos + CATCHING_UP.toNanos();
     }
     ranAtNanos = nanos;
     ranAtUtcMillis = utcMillis;

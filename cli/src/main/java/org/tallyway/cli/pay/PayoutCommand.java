@@ -267,7 +267,7 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
           refusal.detail().replaceFirst("\\.$", ""),
           refusal.reason().equals(PayoutQueries.OWN_PAYOUT)
               ? "Give that caller's --token-file."
-              : "`tallyway stop --list` shows the stops.");
+              : "`tallyway payout --id ID` gives a payout's line, and `tallyway stop --list` shows the stops.");
     }
     return all ? Exit.DONE : Exit.REFUSED;
   }

@@ -13,6 +13,7 @@ import java.util.Set;
 import org.tallyway.client.brakes.Stop;
 import org.tallyway.client.gateway.InTurn;
 import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Scope;
 import org.tallyway.runtime.json.Codes;
@@ -26,6 +27,9 @@ import org.tallyway.runtime.json.JsonValue;
  */
 public final class LogControls {
   public static final String UNKNOWN = "unknown";
+
+  /** In a freeze or a stop: the last lifting that its sender knew of, as their list gives it. */
+  public static final String SEEN = "seen";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
@@ -81,7 +85,7 @@ public final class LogControls {
   /** Returns once no further claim will be granted for that bank, or for any. Safe to repeat. */
   public Freeze.InForce freeze(Optional<String> bank, String reason) {
     return Freeze.InForce.read(
-        post(
+        brake(
             Freeze.PATH,
             reason,
             out -> {
@@ -118,7 +122,7 @@ public final class LogControls {
   /** Returns once no payment to the subject can leave but those that it names. Safe to repeat. */
   public Stop.InForce stopAndName(Stop.Subject subject, Optional<Instant> until, String reason) {
     return Stop.InForce.read(
-        post(
+        brake(
             Stop.PATH,
             reason,
             out -> {
@@ -151,6 +155,41 @@ public final class LogControls {
     String target =
         path + "/" + URLEncoder.encode(name, UTF_8) + "?reason=" + URLEncoder.encode(reason, UTF_8);
     logs.ask(log -> new Request("DELETE", log, target, Map.of(), new byte[0], TIMEOUT), SILENCE);
+  }
+
+  /**
+   * Says what this caller has seen, so that a copy which is held up on its way cannot undo a later
+   * lifting. A brake must not wait for a reading, so the first try has seen none. The last says
+   * nothing, so that no race and no node of release 0.5.0 can turn the order away.
+   */
+  private JsonValue brake(String path, String reason, Json.Fields fields) {
+    Optional<String> seen = Optional.of("0");
+    for (int tries = 1; seen.isPresent(); tries++) {
+      String said = seen.get();
+      try {
+        return post(
+            path,
+            reason,
+            out -> {
+              fields.write(out);
+              out.writeStringField(SEEN, said);
+            });
+      } catch (Problem refusal) {
+        if (refusal.status() != 409 && refusal.status() != 400) {
+          throw refusal;
+        }
+        seen = tries == 1 && refusal.status() == 409 ? seenIn(path) : Optional.empty();
+      }
+    }
+    return post(path, reason, fields);
+  }
+
+  private Optional<String> seenIn(String path) {
+    try {
+      return Optional.of(get(path)).filter(list -> list.has(SEEN)).map(list -> list.text(SEEN));
+    } catch (Problem unread) {
+      return Optional.empty();
+    }
   }
 
   private JsonValue post(String path, String reason, Json.Fields fields) {

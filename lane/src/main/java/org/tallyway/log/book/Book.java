@@ -218,6 +218,19 @@ public final class Book {
     }
   }
 
+  /** Resumes those that have had no event since the feed had so many. */
+  public void resume(long index, long eventsSeen, List<Long> slots, long utcMs) {
+    writeOut();
+    Set<Long> changedSince = stored.firstChangesAfter(eventsSeen, slots).keySet();
+    take(
+        index,
+        slots.stream()
+            .filter(slot -> !changedSince.contains(slot))
+            .map(slot -> new Note(slot, Note.Next.RESUME))
+            .toList(),
+        utcMs);
+  }
+
   private void take(Note note, long utcMs) {
     Page page = toChange(note.slot());
     boolean mayFollow = page.mayFollow(note.slot());

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -228,7 +229,7 @@ public final class StoredBook {
   /** The last event of each of these slots, unless it has none or an earlier release entered it. */
   public Map<Long, DatedChange> lastChanges(List<Long> slots) {
     Map<Long, DatedChange> last = new HashMap<>();
-    eachChange(slots, each -> last.put(each.change().slot(), each));
+    eachChange(slots, 0, each -> last.put(each.change().slot(), each));
     return last;
   }
 
@@ -236,12 +237,21 @@ public final class StoredBook {
   public Map<Long, List<DatedChange>> changesOf(List<Long> slots) {
     Map<Long, List<DatedChange>> all = new HashMap<>();
     eachChange(
-        slots, each -> all.computeIfAbsent(each.change().slot(), _ -> new ArrayList<>()).add(each));
+        slots,
+        0,
+        each -> all.computeIfAbsent(each.change().slot(), _ -> new ArrayList<>()).add(each));
     return all;
   }
 
-  private void eachChange(List<Long> slots, Consumer<DatedChange> visitor) {
-    Set<Long> records = new TreeSet<>();
+  /** The first of each since {@link #events} gave this number. */
+  public Map<Long, Change> firstChangesAfter(long seen, List<Long> slots) {
+    Map<Long, Change> first = new HashMap<>();
+    eachChange(slots, seen, each -> first.putIfAbsent(each.change().slot(), each.change()));
+    return first;
+  }
+
+  private void eachChange(List<Long> slots, long seen, Consumer<DatedChange> visitor) {
+    NavigableSet<Long> records = new TreeSet<>();
     slots.stream()
         .map(Page::numberOf)
         .distinct()
@@ -256,7 +266,7 @@ public final class StoredBook {
                       return true;
                     }));
     Set<Long> wanted = new HashSet<>(slots);
-    for (long record : records) {
+    for (long record : records.tailSet(seen, false)) {
       for (DatedChange each :
           Events.parse(parts.read(Objects.requireNonNull(store.get(Keys.CHANGES.of(record)))))) {
         if (each.utcMs() != Page.UNDATED && wanted.contains(each.change().slot())) {

@@ -78,6 +78,8 @@ public sealed interface Command extends Wire {
       case Relist.KIND -> new Relist(in.list(in.remaining(), Listing::decode));
       case TakeTurn.KIND ->
           new TakeTurn(in.number(), in.number(), in.optional(Decoder::number), Movement.decode(in));
+      case Resume.KIND ->
+          new Resume(in.number(), in.number(), in.list(in.remaining(), Decoder::number));
       case Give.KIND -> new Give(in.list(in.remaining(), Decoder::number));
       case MarkOlder.KIND -> new MarkOlder(in.number());
       case ReviewOlder.KIND ->
@@ -685,6 +687,21 @@ public sealed interface Command extends Wire {
     @Override
     public void encode(Encoder out) {
       out.u8(KIND).list(slots, Encoder::number).number(nextSlot);
+    }
+  }
+
+  /** See {@link Book#resume}. It needs peer version 6. */
+  record Resume(long utcMs, long eventsSeen, List<Long> slots) implements ForBook {
+    private static final int KIND = 64;
+
+    @Override
+    public void enter(Book book, long index) {
+      book.resume(index, eventsSeen, slots, utcMs);
+    }
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).number(utcMs).number(eventsSeen).list(slots, Encoder::number);
     }
   }
 

@@ -10,9 +10,11 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.tallyway.client.brakes.Stop;
 import org.tallyway.client.brakes.Stop.Subject;
+import org.tallyway.client.control.LogControls;
 import org.tallyway.log.book.AmountCipher;
 import org.tallyway.log.book.Calendar;
 import org.tallyway.log.callers.Acts;
+import org.tallyway.log.callers.LateOrders;
 import org.tallyway.log.callers.SettingsExchange;
 import org.tallyway.log.clearing.Stops;
 import org.tallyway.log.link.PayoutWorld;
@@ -80,6 +82,7 @@ public final class StopRoutes {
 
   private void order(Exchange call) {
     Stop asked = stopIn(call);
+    long seen = LateOrders.seenIn(call.json());
     AmountCipher cipher = lane.amountCipher().orElseThrow(StopRoutes::keyMissing);
     Caller caller = call.caller();
     CompletableFuture<Stop> recorded =
@@ -88,6 +91,11 @@ public final class StopRoutes {
                 stops -> {
                   Stop stop = named(asked, stops, cipher);
                   if (stops.unlifted(stop.id()).isEmpty()) {
+                    LateOrders.requireSeen(
+                        seen,
+                        idsOf(asked, cipher)
+                            .takeWhile(id -> !id.equals(stop.id()))
+                            .mapToLong(stops::liftedAtMs));
                     makeRoom(stops);
                   }
                   return acts.record(caller, "stop", stop.reason(), detailsOf(stop))
@@ -147,7 +155,10 @@ public final class StopRoutes {
   /** It has no id yet. */
   private Stop stopIn(Exchange call) {
     JsonValue asked =
-        call.json().only(Set.of(Subject.WORKER, Subject.ACCOUNT, Stop.EXPIRES, Act.REASON));
+        call.json()
+            .only(
+                Set.of(
+                    Subject.WORKER, Subject.ACCOUNT, Stop.EXPIRES, Act.REASON, LogControls.SEEN));
     if (asked.has(Subject.WORKER) == asked.has(Subject.ACCOUNT)) {
       throw Problem.badRequest("Give either a 'worker' or an 'account'.");
     }
@@ -205,7 +216,10 @@ public final class StopRoutes {
         stops ->
             call.respond(
                 Response.json(
-                    out -> Json.writeList(out, "stops", stops.standing(clock), Stop::write))));
+                    out -> {
+                      Json.writeList(out, "stops", stops.standing(clock), Stop::write);
+                      out.writeStringField(LogControls.SEEN, Long.toString(stops.lastLiftedAtMs()));
+                    })));
   }
 
   private void lift(Exchange call) {

@@ -80,13 +80,15 @@ public final class Acts {
   private final IntSupplier lanes;
   private final ActCipher cipher;
   private final ShardActs shards;
+  private final LateOrders late;
   private volatile int lastTaker;
   private volatile CompletableFuture<Boolean> settling = completedFuture(true);
 
   /** On the replica's loop. */
   private @Nullable Act lastRecorded;
 
-  Acts(Controls.Parts parts, IntSupplier lanes) {
+  Acts(Controls.Parts parts, IntSupplier lanes, LateOrders late) {
+    this.late = late;
     lane = parts.lane();
     replicaLoop = parts.replicaLoop();
     leaders = parts.leaders();
@@ -105,10 +107,11 @@ public final class Acts {
 
   /**
    * Call it after the checks and before the deed. It fails with the 503 unless a lane has the
-   * record, and no restore could lose that unnoticed.
+   * record, no restore could lose that unnoticed, and this node has not stood still meanwhile.
    */
   public CompletableFuture<Void> record(
       Caller caller, String action, String reason, Json.Fields subject) {
+    Runnable requireFresh = late.begin();
     return offer(act(caller, action, reason, subject), lastTaker, lanes.getAsInt())
         .thenComposeAsync(
             taker -> {
@@ -132,7 +135,8 @@ public final class Acts {
                 throw Problem.unavailable(
                     "The log is at rest and cannot reach the board or any watch, so the order was not carried out.");
               }
-            });
+            })
+        .thenRun(requireFresh);
   }
 
   /** The same for an order about any number of decisions. */

@@ -42,6 +42,7 @@ public final class Controls {
 
   private final SettingsExchange settings;
   private final Acts acts;
+  private final LateOrders late;
   private final TokenRoutes tokens;
   private final NamedCallers callers;
   private final Freezing freezing;
@@ -49,11 +50,12 @@ public final class Controls {
 
   public Controls(Parts parts) {
     Calendar clock = parts.payouts().rules().clock();
-    settings = new SettingsExchange(parts);
-    acts = new Acts(parts, settings::lanes);
+    late = new LateOrders(parts.replicaLoop());
+    settings = new SettingsExchange(parts, late);
+    acts = new Acts(parts, settings::lanes, late);
     callers = new NamedCallers(settings, clock);
     tokens = new TokenRoutes(settings, new TokenRegistrar(parts), callers, acts, clock);
-    freezing = new Freezing(parts, settings, acts);
+    freezing = new Freezing(parts, settings, acts, late);
     payouts = parts.payouts().datedBy(new FreezeCalendar(clock, freezing::known));
   }
 
@@ -78,7 +80,7 @@ public final class Controls {
   /** Lets named callers in. Add every other route to the routes that this gives. */
   public Routes addTo(Routes server) {
     server.recognise(callers::find);
-    var routes = new WhileTokenLasts(server, callers);
+    var routes = new WhileTokenLasts(late.guarding(server), callers);
     tokens.addTo(routes);
     acts.addTo(routes);
     freezing.addTo(routes);

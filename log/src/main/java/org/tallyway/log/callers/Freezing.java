@@ -48,6 +48,11 @@ final class Freezing {
   /** The caller of an older order may have given up, sent it elsewhere, and lifted that freeze. */
   private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /**
+   * @param since when it was read
+   */
+  private record Order(Caller caller, String bank, String reason, long seen, long since) {}
+
   private record Read(Settings heard, Settings inLane, Freezes freezes) {}
 
   private final Lane lane;
@@ -55,6 +60,7 @@ final class Freezing {
   private final Supplier<Optional<Status>> board;
   private final SettingsExchange settings;
   private final Acts acts;
+  private final LateOrders late;
 
   /** What no process before this one has put into an id. */
   private final String salt;
@@ -67,7 +73,8 @@ final class Freezing {
   /** What the last order that was too old had learnt, so that its repeat takes a new id at once. */
   private volatile Freezes learntLate = Freezes.NONE;
 
-  Freezing(Controls.Parts parts, SettingsExchange settings, Acts acts) {
+  Freezing(Controls.Parts parts, SettingsExchange settings, Acts acts, LateOrders late) {
+    this.late = late;
     lane = parts.lane();
     world = parts.payouts();
     board = parts.board();
@@ -118,7 +125,8 @@ final class Freezing {
   }
 
   private void freeze(Exchange call) {
-    JsonValue asked = call.json().only(Set.of("bank", Act.REASON));
+    JsonValue asked = call.json().only(Set.of("bank", Act.REASON, LogControls.SEEN));
+    long seen = LateOrders.seenIn(asked);
     String reason = Act.reason(asked.get(Act.REASON));
     String bank = asked.has("bank") ? asked.text("bank") : "";
     if (reason.isBlank()) {
@@ -129,12 +137,9 @@ final class Freezing {
           "This log node has the key of no bank with that name, so nothing is frozen.");
     }
     world.gateways().require();
-    long since = world.loop().nanoTime();
+    var order = new Order(call.caller(), bank, reason, seen, world.loop().nanoTime());
     Freezes before = known().with(learntLate);
-    Controls.answer(
-        call,
-        isSiteBehind()
-            .thenCompose(behind -> freeze(call.caller(), bank, reason, before, behind, since)));
+    Controls.answer(call, isSiteBehind().thenCompose(behind -> freeze(order, before, behind)));
   }
 
   /**
@@ -157,9 +162,19 @@ final class Freezing {
             });
   }
 
-  private CompletableFuture<Json.Fields> freeze(
-      Caller caller, String bank, String reason, Freezes before, boolean behind, long since) {
-    String id = idOf(caller, bank, reason, before, behind);
+  private CompletableFuture<Json.Fields> freeze(Order order, Freezes before, boolean behind) {
+    Caller caller = order.caller();
+    String bank = order.bank();
+    String reason = order.reason();
+    String id = idOf(order, before, behind);
+    if (before.find(id).isEmpty()) {
+      LateOrders.requireSeen(
+          order.seen(),
+          idsOf(order, behind)
+              .takeWhile(each -> !each.equals(id))
+              .flatMap(each -> before.find(each).stream())
+              .mapToLong(Freeze::liftedAtMs));
+    }
     boolean whole = lane.isWhole();
     if (before.find(id).isEmpty()
         && before.standing().stream()
@@ -186,14 +201,15 @@ final class Freezing {
         .thenCompose(
             answer -> {
               Freezes after = before.with(known()).with(answer.freezes());
-              if (isLifted(id, after) && world.loop().nanoTime() - since < FRESH_NANOS) {
-                return freeze(caller, bank, reason, after, behind, since);
+              if (isLifted(id, after) && world.loop().nanoTime() - order.since() < FRESH_NANOS) {
+                return freeze(order, after, behind);
               } else if (isLifted(id, after)) {
                 learntLate = after;
-                throw new Problem(
-                    503,
-                    LogControls.UNKNOWN,
-                    "A like freeze has been lifted, so money may still leave. Send the same order again.");
+                return late.refuseOnceCaughtUp(
+                    new Problem(
+                        503,
+                        LogControls.UNKNOWN,
+                        "A like freeze has been lifted, so money may still leave. Send the same order again."));
               } else if (!answer.everywhere() || (answer.partial() && !whole && !behind)) {
                 throw new Problem(
                     503,
@@ -227,31 +243,35 @@ final class Freezing {
    * Every node gives a repeat of an order the same id, until that freeze has been lifted. What a
    * site has yet to catch up on may lift any such id, so one that is behind makes its own.
    */
-  private String idOf(Caller caller, String bank, String reason, Freezes before, boolean behind) {
+  private String idOf(Order order, Freezes before, boolean behind) {
     Stream<String> standing =
         before.standing().stream()
             .filter(_ -> !behind)
             .filter(
                 its ->
-                    its.caller().equals(caller.name())
-                        && its.bank().equals(bank)
-                        && its.reason().equals(reason))
+                    its.caller().equals(order.caller().name())
+                        && its.bank().equals(order.bank())
+                        && its.reason().equals(order.reason()))
             .map(Freeze::id);
-    Stream<String> inTurn =
-        LongStream.iterate(0, turn -> turn + 1)
-            .mapToObj(
-                turn ->
-                    new Encoder()
-                        .text(behind ? caller.name() + " " + salt : caller.name())
-                        .text(bank)
-                        .text(reason)
-                        .number(turn)
-                        .toArray())
-            .map(order -> Domain.FREEZES.hash(order).hex().substring(0, ID_DIGITS));
-    return Stream.concat(standing, inTurn)
+    return Stream.concat(standing, idsOf(order, behind))
         .filter(id -> !isLifted(id, before))
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Those that like orders take in turn. */
+  private Stream<String> idsOf(Order order, boolean behind) {
+    String caller = order.caller().name();
+    return LongStream.iterate(0, turn -> turn + 1)
+        .mapToObj(
+            turn ->
+                new Encoder()
+                    .text(behind ? caller + " " + salt : caller)
+                    .text(order.bank())
+                    .text(order.reason())
+                    .number(turn)
+                    .toArray())
+        .map(bytes -> Domain.FREEZES.hash(bytes).hex().substring(0, ID_DIGITS));
   }
 
   /** An earlier order to lift, which still waits for its record, must not end a later freeze. */
@@ -269,8 +289,13 @@ final class Freezing {
             .thenApply(
                 answer ->
                     out -> {
-                      Json.writeList(
-                          out, "freezes", known().with(answer.freezes()).standing(), Freeze::write);
+                      Freezes all = known().with(answer.freezes());
+                      Json.writeList(out, "freezes", all.standing(), Freeze::write);
+                      long lastLifted =
+                          all.settings().values(Freeze::decode).stream()
+                              .mapToLong(Freeze::liftedAtMs)
+                              .reduce(0, Math::max);
+                      out.writeStringField(LogControls.SEEN, Long.toString(lastLifted));
                       out.writeBooleanField("complete", knowsAll(answer));
                     }));
   }

@@ -69,6 +69,7 @@ public final class SettingsExchange {
   private final IntFunction<List<String>> nodesOfLane;
   private final Genesis genesis;
   private final InstantSource clock;
+  private final LateOrders late;
   private final Map<String, RpcPeer> peers = new HashMap<>();
   private final SharedRounds refreshes;
   private final SharedRounds commits;
@@ -85,7 +86,8 @@ public final class SettingsExchange {
   /** That of the last {@link #change} that came to this node. Guarded by this. */
   private CompletableFuture<Long> lastVersion = completedFuture(0L);
 
-  SettingsExchange(Controls.Parts parts) {
+  SettingsExchange(Controls.Parts parts, LateOrders late) {
+    this.late = late;
     lane = parts.lane();
     replicaLoop = parts.replicaLoop();
     leaders = parts.leaders();
@@ -144,6 +146,7 @@ public final class SettingsExchange {
    */
   public synchronized CompletableFuture<Boolean> change(
       CompletableFuture<Map<String, Bytes>> recorded) {
+    Runnable requireFresh = late.begin();
     CompletableFuture<Boolean> refreshed = recorded.thenCompose(_ -> refresh());
     // By the time, so that an earlier change whose fate is unknown loses too.
     lastVersion =
@@ -157,8 +160,13 @@ public final class SettingsExchange {
     return lastVersion.thenCompose(
         version ->
             refreshed.thenCompose(
-                current ->
-                    current ? announce(news(recorded.join(), version)) : completedFuture(false)));
+                current -> {
+                  // From here on, its version makes it lose to every later change.
+                  requireFresh.run();
+                  return current
+                      ? announce(news(recorded.join(), version))
+                      : completedFuture(false);
+                }));
   }
 
   private static Settings news(Map<String, Bytes> values, long version) {

@@ -1,19 +1,22 @@
 package org.tallyway.log.control;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutQueries;
+import org.tallyway.client.payout.Remarks;
 import org.tallyway.client.payout.Resumed;
+import org.tallyway.log.book.Change;
 import org.tallyway.log.book.DatedChange;
 import org.tallyway.log.book.Note;
 import org.tallyway.log.book.StoredBook;
@@ -27,17 +30,21 @@ import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.link.StoredReceipts;
 import org.tallyway.log.query.LaneAnswers;
 import org.tallyway.log.query.Questions;
+import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.store.LaneStore;
+import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.Caller;
 import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcRequest;
+import org.tallyway.spend.OutcomeRule;
 
 /**
  * Gives payouts that wait for a person, and were never sent, back to their lanes' backlogs. A
@@ -50,8 +57,16 @@ public final class Resuming {
 
   private record Seen(long slot, long atMs) {}
 
+  /**
+   * The listings that the caller means.
+   *
+   * @param events how many the feed had before they were read
+   * @param unseen how many were left out since a bare id may mean an earlier listing
+   */
+  private record Meant(List<Tracked> payouts, long events, int unseen) {}
+
   /** It also counts those that were left out because the caller sent them, or are stopped. */
-  private record Chosen(List<Long> slots, int own, int stopped) {}
+  private record Chosen(List<Tracked> payouts, Meant of, int own, int stopped) {}
 
   private final PayoutWorld world;
   private final Lane lane;
@@ -114,29 +129,23 @@ public final class Resuming {
                     .forEach(slot -> resumed.add(new SlotId(each.getKey(), slot)));
               }
               if (resumed.isEmpty()) {
-                all.forEach(
-                    each ->
-                        refuseIfAnyIsLeft(
-                            leavesStopped(each.getValue()), leavesOwn(each.getValue())));
+                all.forEach(each -> refuseIfAnyIsLeft(each.getValue()));
               }
               return resumed;
             });
   }
 
-  private static boolean leavesStopped(JsonValue reply) {
-    return reply.number("stopped") > 0;
-  }
-
-  private static boolean leavesOwn(JsonValue reply) {
-    return reply.number("own") > 0;
-  }
-
   /** Only if nothing was done, which a refusal must mean. */
-  private static void refuseIfAnyIsLeft(boolean stopped, boolean own) {
-    if (stopped) {
+  private static void refuseIfAnyIsLeft(JsonValue reply) {
+    if (reply.number("stopped") > 0) {
       throw new Problem(
           409, "conflict", "A stop covers this payout's worker or account. Lift it first.");
-    } else if (own) {
+    } else if (reply.has("unseen") && reply.number("unseen") > 0) {
+      throw new Problem(
+          409,
+          "conflict",
+          "This payout has been listed more than once, so its id alone may mean an earlier listing. Look it up, and resume that line, or give its outcome_at_ms in 'seen_at_ms'.");
+    } else if (reply.number("own") > 0) {
       throw new Problem(
           403,
           PayoutQueries.OWN_PAYOUT,
@@ -182,34 +191,56 @@ public final class Resuming {
             }));
   }
 
-  private static StoredBook.Found resumable(StoredBook book, List<Seen> asked) {
-    Map<Long, DatedChange> last = book.lastChanges(asked.stream().map(Seen::slot).toList());
-    List<Long> unchanged =
-        asked.stream()
-            .filter(
-                each ->
-                    Optional.ofNullable(last.get(each.slot)).map(DatedChange::utcMs).orElse(0L)
-                        <= each.atMs)
-            .map(Seen::slot)
-            .toList();
-    return new StoredBook.Found(
-        book.get(unchanged).stream()
-            .flatMap(Optional::stream)
-            .filter(each -> each.isResumable() || (each.isFinished() && each.needsPerson()))
-            .toList(),
-        OptionalLong.empty());
+  private static Meant resumable(StoredBook book, List<Seen> asked) {
+    long events = book.events();
+    List<Long> slots = asked.stream().map(Seen::slot).toList();
+    Map<Long, List<DatedChange>> histories = book.changesOf(slots);
+    List<Optional<Tracked>> booked = book.get(slots);
+    List<Tracked> meant = new ArrayList<>();
+    int unseen = 0;
+    for (int i = 0; i < asked.size(); i++) {
+      long seenAtMs = asked.get(i).atMs;
+      List<DatedChange> history = histories.getOrDefault(slots.get(i), List.of());
+      Tracked had = booked.get(i).orElse(null);
+      if (had == null
+          || !isResumable(had.outcome(), had.remarks())
+          || (!history.isEmpty() && history.getLast().utcMs() > seenAtMs)) {
+        continue;
+      }
+      // Resuming a finished payout hides a debt for good, so there a bare id means only its first
+      // listing.
+      if (seenAtMs == Decoder.MAX_NUMBER
+          && had.isFinished()
+          && history.stream()
+                  .map(DatedChange::change)
+                  .filter(each -> isResumable(each.outcome(), each.remarks()))
+                  .count()
+              > 1) {
+        unseen++;
+      } else {
+        meant.add(had);
+      }
+    }
+    return new Meant(meant, events, unseen);
   }
 
-  private Chosen choose(LaneStore store, StoredBook.Found found, String caller) {
+  private static boolean isResumable(PaymentOutcome outcome, Remarks remarks) {
+    return remarks
+        .reason()
+        .filter(why -> why.isResumable() || OutcomeRule.hasEnded(outcome))
+        .isPresent();
+  }
+
+  private Chosen choose(LaneStore store, Meant meant, String caller) {
     var stored = new StoredReceipts(store, world.operator());
-    List<Tracked> free = found.items().stream().filter(each -> !isStopped(each, stored)).toList();
-    List<Long> slots =
+    List<Tracked> free = meant.payouts().stream().filter(each -> !isStopped(each, stored)).toList();
+    List<Tracked> allowed =
         free.stream()
             .filter(
                 each -> !each.isOverLimit() || !stored.origin(each.slot()).caller().equals(caller))
-            .map(Tracked::slot)
             .toList();
-    return new Chosen(slots, free.size() - slots.size(), found.items().size() - free.size());
+    return new Chosen(
+        allowed, meant, free.size() - allowed.size(), meant.payouts().size() - free.size());
   }
 
   private boolean isStopped(Tracked payout, StoredReceipts stored) {
@@ -217,41 +248,92 @@ public final class Resuming {
         && new Gate(lane, world.rules().clock()).covers(() -> stored.decision(payout.slot()));
   }
 
-  private CompletableFuture<Boolean> unparkAndEnter(List<Long> slots, List<Note> news) {
+  /** Gives the slots that it has resumed, unless it cannot tell. */
+  private CompletableFuture<Optional<List<Long>>> unparkAndEnter(Chosen chosen) {
+    List<Long> slots = chosen.payouts().stream().map(Tracked::slot).toList();
+    if (slots.isEmpty()) {
+      return completedFuture(Optional.of(slots));
+    }
+    long events = chosen.of().events();
     return CompletableFuture.supplyAsync(() -> parking.unpark(slots), world.loop())
         .thenCompose(Function.identity())
-        .thenCompose(free -> free ? notes.enter(news) : CompletableFuture.completedFuture(false));
+        .thenCompose(free -> free ? enter(slots, events) : completedFuture(false))
+        .thenCompose(
+            entered ->
+                entered
+                    ? lane.readBook(
+                        book -> Map.entry(book.firstChangesAfter(events, slots), book.get(slots)),
+                        (_, after) -> after,
+                        world.readers())
+                    : completedFuture(Optional.empty()))
+        .thenComposeAsync(
+            after ->
+                after.isEmpty()
+                    ? completedFuture(Optional.empty())
+                    : parkAgain(after.get().getValue())
+                        .thenApply(
+                            _ -> Optional.of(resumedAmong(chosen.payouts(), after.get().getKey()))),
+            world.loop());
+  }
+
+  private CompletableFuture<Boolean> enter(List<Long> slots, long events) {
+    return SameRelease.isFinished()
+        ? notes.submit(new Command.Resume(world.rules().clock().millis(), events, slots))
+        : notes.enter(slots.stream().map(slot -> new Note(slot, Note.Next.RESUME)).toList());
+  }
+
+  /** Those that a newer listing has kept waiting. */
+  private CompletableFuture<?> parkAgain(List<Optional<Tracked>> after) {
+    return parking.park(
+        after.stream()
+            .flatMap(Optional::stream)
+            .filter(each -> each.isResumable() && each.stopped())
+            .map(Tracked::slot)
+            .toList());
+  }
+
+  /** Those whose next event ended the listing, and was no ending of the payout. */
+  private static List<Long> resumedAmong(List<Tracked> payouts, Map<Long, Change> next) {
+    return payouts.stream()
+        .filter(
+            had ->
+                Optional.ofNullable(next.get(had.slot()))
+                    .filter(
+                        change ->
+                            change.remarks().reason().isEmpty()
+                                && (had.isFinished() || change.outcome() == had.outcome()))
+                    .isPresent())
+        .map(Tracked::slot)
+        .toList();
   }
 
   private void serve(
-      RpcRequest request,
-      LaneAnswers answers,
-      String caller,
-      Function<StoredBook, StoredBook.Found> search) {
+      RpcRequest request, LaneAnswers answers, String caller, Function<StoredBook, Meant> search) {
     answers.whenWhole(
         request,
         search,
-        (store, found) -> choose(store, found, caller),
-        found -> {
-          List<Long> slots = found.slots();
-          List<Note> news = slots.stream().map(slot -> new Note(slot, Note.Next.RESUME)).toList();
-          Json.Fields reply =
-              out -> {
-                Json.writeList(out, "slots", slots, (list, slot) -> list.writeNumber(slot));
-                out.writeNumberField("own", found.own());
-                out.writeNumberField("stopped", found.stopped());
-              };
-          (news.isEmpty() ? CompletableFuture.completedFuture(true) : unparkAndEnter(slots, news))
-              .thenAcceptAsync(
-                  entered -> {
-                    if (entered) {
-                      answers.replyOnceLasting(request, reply);
-                    } else {
-                      request.decline(
-                          "the lane has another leader, or no gateway reaches the ledger");
-                    }
-                  },
-                  world.loop());
-        });
+        (store, meant) -> choose(store, meant, caller),
+        chosen ->
+            unparkAndEnter(chosen)
+                .thenAcceptAsync(
+                    resumed ->
+                        resumed.ifPresentOrElse(
+                            slots ->
+                                answers.replyOnceLasting(
+                                    request,
+                                    out -> {
+                                      Json.writeList(
+                                          out,
+                                          "slots",
+                                          slots,
+                                          (list, slot) -> list.writeNumber(slot));
+                                      out.writeNumberField("own", chosen.own());
+                                      out.writeNumberField("stopped", chosen.stopped());
+                                      out.writeNumberField("unseen", chosen.of().unseen());
+                                    }),
+                            () ->
+                                request.decline(
+                                    "the lane has another leader, or no gateway reaches the ledger")),
+                    world.loop()));
   }
 }

@@ -14,6 +14,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [slips-and-account-forms](slips-and-account-forms.md) | New checks bar new receipts and leave the format alone. |
 | [refusals](refusals.md) | A refusal with no receipt rests on the lane's log, which holds barred ids and the banks' terms. |
 | [a-new-deployment-is-finished](a-new-deployment-is-finished.md) | A new deployment starts in the newest peer version, by a file beside each node's settings. |
+| [linked-rows-keep-their-order](linked-rows-keep-their-order.md) | Whoever cuts a list keeps each family of rows in order, and rivals are logged in turns. |
 | [levels](levels.md) | A group uses new commands and rules only once every member knows them. |
 | [amendments](amendments.md) | A status repeats the few changes that a verifier needs, and board nodes endorse what no rule can check. |
 | [signatures](signatures.md) | One signature for each batch, measured against one for each receipt. |

@@ -734,3 +734,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [older-settlement-overrules-a-return](older-settlement-overrules-a-return.md) | A late report of a settlement made a returned wage read paid |
 | [held-up-order-comes-back](held-up-order-comes-back.md) | A freeze and a stop that were left with a frozen node stood again after their lifting |
 | [resume-by-id-hides-a-refund](resume-by-id-hides-a-refund.md) | A repeated resumption by id hid a refund |
+| [linked-rows-lose-their-order](linked-rows-lose-their-order.md) | Sound rows of a table were cancelled for later ones |
+| [slow-bank-holds-a-table-with-refs](slow-bank-holds-a-table-with-refs.md) | One slow bank held up a table with refs |

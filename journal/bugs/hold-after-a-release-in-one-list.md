@@ -16,7 +16,7 @@ Such parts are reserved before any list is answered, so that a later request can
 
 **A false alarm.** In that state the log's test rig saw both holds presented. A trace showed that the ledger had already cancelled the loser, so no gateway would pay it. The rig counts every presentation as an execution.
 
-**What is left.** If a release and a claw-back in one list cannot both fit in a hold of that list, either may win. So may either of two holds if the first came in a request before its payment's.
+**What was left.** A release and a claw-back in one list could still win in either order, until [all rivals took turns](../linked-rows-keep-their-order.md).
 
 **Cost.** Such rows get later slots than the rest of their list, and each further hold on one payment takes another round.
 

@@ -69,6 +69,26 @@ class PayoutsTest {
   }
 
   @Test
+  void linkedRowsOfATableKeepTheirOrderOverBothLanes() throws Exception {
+    var table = new StringBuilder("id,worker,kind,amount,currency,bank,account,ref\n");
+    for (int worker = 0; worker < 40; worker++) {
+      table.append(
+          """
+          order-wage-#,w-#,pay,100.00,EUR,bank-3,ORDER#,
+          order-hold-#,w-#,hold,100.00,EUR,bank-3,ORDER#,order-wage-#
+          order-free-#,w-#,release,100.00,EUR,bank-3,ORDER#,order-hold-#
+          order-again-#,w-#,hold,60.00,EUR,bank-3,ORDER#,order-wage-#
+          """
+              .replace("#", "" + worker));
+    }
+    Path file = Files.writeString(cluster.file("linked.csv"), table);
+
+    assertThat(Payroll.field(cluster.run("payout", file.toString()), "status"))
+        .hasSize(160)
+        .containsOnly("executed");
+  }
+
+  @Test
   void anEngineMayDeclineItsReceiptsAndLookThemUpLater() {
     JsonValue result = payOut("declined", "DECLINED1", ", \"receipts\": false").getFirst();
 

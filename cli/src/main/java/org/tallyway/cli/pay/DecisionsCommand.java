@@ -63,6 +63,11 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
   /** See {@link Pipeline.Job#keepsOrder}. */
   abstract boolean keepsOrder();
 
+  /** See {@link Pipeline.Job#waitsForBanks}. */
+  boolean waitsForBanks() {
+    return false;
+  }
+
   /** Why this command does not send a decision that the log might take. */
   Optional<String> objectionTo(Decision decision) {
     return Optional.empty();
@@ -184,6 +189,11 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
     @Override
     public boolean keepsOrder() {
       return DecisionsCommand.this.keepsOrder();
+    }
+
+    @Override
+    public boolean waitsForBanks() {
+      return DecisionsCommand.this.waitsForBanks();
     }
 
     @Override

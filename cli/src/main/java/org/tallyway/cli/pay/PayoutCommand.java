@@ -333,6 +333,11 @@ public final class PayoutCommand extends DecisionsCommand<PayoutResult> {
   }
 
   @Override
+  boolean waitsForBanks() {
+    return batch == null;
+  }
+
+  @Override
   boolean keepsOrder() {
     return false;
   }

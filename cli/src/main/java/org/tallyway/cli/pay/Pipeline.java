@@ -1,11 +1,14 @@
 package org.tallyway.cli.pay;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -23,6 +26,7 @@ import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.TallywayClient;
+import org.tallyway.client.log.Families;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.http.Problem;
 
@@ -43,6 +47,11 @@ final class Pipeline<T, R> {
   private static final int MAX_UNPRINTED_CHUNKS =
       TallywayClient.MAX_UNFINISHED_ITEMS / CHUNK_ROWS - 2;
 
+  /** Most chunks have their results by then, and so need not be asked about. */
+  private static final Duration BEFORE_ASKING = Duration.ofMillis(100);
+
+  private static final Duration LONGEST_ASKING = Duration.ofSeconds(8);
+
   /** What a command does with its rows. */
   interface Job<T, R> {
     CompletableFuture<List<Outcome<R>>> send(List<T> items, Duration patience, Runnable underWay);
@@ -56,6 +65,11 @@ final class Pipeline<T, R> {
 
     /** Whether rows that trickle in must also take effect in order. Full chunks always overlap. */
     default boolean keepsOrder() {
+      return false;
+    }
+
+    /** Whether a result waits for a bank, long after the log has the row. */
+    default boolean waitsForBanks() {
       return false;
     }
 
@@ -75,6 +89,11 @@ final class Pipeline<T, R> {
 
   /** The chunk that each id is out with. A repeat waits for it, so that the earlier line wins. */
   private final ConcurrentHashMap<String, Chunk> idsOut = new ConcurrentHashMap<>();
+
+  /**
+   * The last chunk that is out with each of the {@linkplain Families#tiesOf ties} of a follower.
+   */
+  private final ConcurrentHashMap<String, Chunk> tiesOut = new ConcurrentHashMap<>();
 
   private final UnsettledLines unsettled = new UnsettledLines();
 
@@ -151,12 +170,17 @@ final class Pipeline<T, R> {
     }
     awaitUnlessFilling(send.id());
     if (decision != null) {
-      decision.namedIds().forEach(this::awaitUnlessFilling);
+      List<String> ties = decision.follows() ? Families.tiesOf(decision) : List.of();
+      // A reissue is judged by how its predecessor ended.
+      awaitUnlessFilling(decision.details().replaces());
+      awaitLogging(decision.ref() == null ? null : idsOut.get(decision.ref()));
+      ties.forEach(tie -> awaitLogging(tiesOut.get(tie)));
       Optional<String> why = unsettled.holdBack(decision);
       if (why.isPresent()) {
         return new Row.Settled<>(ResultLine.heldBack(send, why.get()));
       }
       filling.decisions.put(decision.id(), decision);
+      ties.forEach(tie -> tiesOut.put(tie, filling));
     }
     if (send.id() != null) {
       idsOut.put(send.id(), filling);
@@ -169,6 +193,12 @@ final class Pipeline<T, R> {
     Chunk earlier = id == null ? null : idsOut.get(id);
     if (earlier != null && !earlier.equals(filling)) {
       earlier.results.join();
+    }
+  }
+
+  private void awaitLogging(@Nullable Chunk earlier) {
+    if (earlier != null && !earlier.equals(filling)) {
+      earlier.awaitLogging();
     }
   }
 
@@ -190,6 +220,44 @@ final class Pipeline<T, R> {
     private final List<T> items = new ArrayList<>();
     private final CompletableFuture<List<ResultLine>> results = new CompletableFuture<>();
     private final Map<String, Decision> decisions = new HashMap<>();
+
+    private boolean isLogged;
+
+    /**
+     * Returns once the log has answered for every row, or time is up. A repeat that does not wait
+     * for the banks gets that answer sooner, and pays nothing twice.
+     */
+    void awaitLogging() {
+      for (Duration wait = Duration.ZERO; job.waitsForBanks() && !isLogged; ) {
+        if (results
+            .thenApply(_ -> true)
+            .completeOnTimeout(false, BEFORE_ASKING.toMillis(), MILLISECONDS)
+            .join()) {
+          return;
+        }
+        var repeat = job.send(items, wait, () -> {}).thenApply(this::areAllSettled);
+        isLogged = results.thenApply(_ -> false).applyToEither(repeat, all -> all).join();
+        wait = Collections.min(List.of(wait.multipliedBy(2).plusSeconds(2), LONGEST_ASKING));
+      }
+      if (!isLogged) {
+        results.join();
+      }
+    }
+
+    private boolean areAllSettled(List<Outcome<R>> outcomes) {
+      Iterator<Outcome<R>> each = outcomes.iterator();
+      for (Row<T> row : rows) {
+        if (row instanceof Row.Send<T> send
+            && lineOf(send, each.next()).ending() == Ending.UNSETTLED) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private ResultLine lineOf(Row.Send<T> send, Outcome<R> outcome) {
+      return ResultLine.of(send, outcome, result -> job.line(send, result));
+    }
 
     boolean hasRivalOf(Decision decision) {
       return !decisions.getOrDefault(decision.id(), decision).equals(decision);
@@ -215,10 +283,13 @@ final class Pipeline<T, R> {
         switch (row) {
           case Row.Settled<T>(ResultLine line) -> lines.add(line);
           case Row.Send<T> send -> {
-            lines.add(ResultLine.of(send, outcomes.next(), result -> job.line(send, result)));
+            lines.add(lineOf(send, outcomes.next()));
             Decision decision = job.decisionIn(send.item());
             if (decision != null && lines.getLast().ending() == Ending.UNSETTLED) {
               unsettled.add(decision);
+            }
+            if (decision != null && decision.follows()) {
+              Families.tiesOf(decision).forEach(tie -> tiesOut.remove(tie, this));
             }
             if (send.id() != null) {
               idsOut.remove(send.id(), this);

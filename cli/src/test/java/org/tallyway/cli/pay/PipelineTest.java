@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.cli.shell.Exit;
@@ -89,6 +90,71 @@ class PipelineTest {
         .isEqualTo(LongStream.rangeClosed(1, 2001).boxed().toList());
     assertThat(results().getFirst().text("status")).isEqualTo("issued");
     assertThat(results().getLast().text("reason")).isEqualTo("id_conflict");
+  }
+
+  @Test
+  void aRivalInALaterChunkWaitsThoughItNamesNoLineOfTheFile() throws InterruptedException {
+    decide(follower("first", "hold") + plainLines(600) + follower("second", "wage"));
+
+    assertThat(results().getFirst().number("slot")).isLessThan(results().getLast().number("slot"));
+  }
+
+  @Test
+  void aRivalOfALineThatTimedOutIsNotSent() throws InterruptedException {
+    decide(follower("lost", "hold") + plainLines(600) + follower("second", "hold"));
+
+    assertThat(results().getLast().text("reason")).isEqualTo("earlier_line");
+  }
+
+  @Test
+  @Timeout(60)
+  void aFollowerWaitsUntilItsRefIsLoggedAndNotForItsBank() throws InterruptedException {
+    var followerSent = new CompletableFuture<Boolean>();
+    var log = new UnevenLog();
+    var slowBank =
+        new Pipeline.Job<Decision, DecisionResult>() {
+          @Override
+          public CompletableFuture<List<Outcome<DecisionResult>>> send(
+              List<Decision> items, Duration patience, Runnable underWay) {
+            var logged = log.send(items, patience, underWay);
+            if (items.getLast().follows()) {
+              followerSent.complete(true);
+            }
+            return patience.toHours() > 0 ? followerSent.thenCompose(_ -> logged) : logged;
+          }
+
+          @Override
+          public ResultLine line(Row.Send<Decision> row, DecisionResult result) {
+            return log.line(row, result);
+          }
+
+          @Override
+          public Decision decisionIn(Decision decision) {
+            return decision;
+          }
+
+          @Override
+          public boolean waitsForBanks() {
+            return true;
+          }
+        };
+
+    new Pipeline<>(slowBank, Duration.ofHours(1))
+        .run(
+            stream(plainLines(500) + follower("back", "d499")),
+            DecisionLines::new,
+            new PrintWriter(out),
+            new PrintWriter(new StringWriter()));
+
+    assertThat(results()).hasSize(501).allMatch(result -> result.text("status").equals("issued"));
+  }
+
+  private static String plainLines(int count) {
+    return IntStream.range(0, count).mapToObj(i -> line("d" + i, 1)).collect(Collectors.joining());
+  }
+
+  private static String follower(String id, String ref) {
+    return line(id, 1).replace("}", ",\"ref\":\"" + ref + "\"}").replace("\"pay\"", "\"clawback\"");
   }
 
   @Test

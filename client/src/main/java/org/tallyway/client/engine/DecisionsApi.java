@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResultJson;
+import org.tallyway.client.log.Families;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.genesis.Genesis;
@@ -73,6 +74,11 @@ final class DecisionsApi implements ListApi<Decision, DecisionResult> {
   @Override
   public Route routeOf(Decision decision) {
     return lanes.get(laneOf.applyAsInt(decision));
+  }
+
+  @Override
+  public List<List<Integer>> familiesIn(List<Decision> decisions) {
+    return Families.in(decisions);
   }
 
   @Override

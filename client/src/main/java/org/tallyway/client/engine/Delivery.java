@@ -5,12 +5,17 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.Patience;
+import org.tallyway.client.log.Families;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.Problem;
@@ -31,6 +36,8 @@ final class Delivery<T, R> {
   private static final long GATHERING_NANOS = Duration.ofMillis(25).toNanos();
   private static final String OVERLOADED = "overloaded";
   private static final String FULL = "Its lane's queue in this client is full. Send it again.";
+  private static final String BEHIND =
+      "An earlier item of its list that it is linked to has no final answer. Send both again.";
 
   /** One item, and what its attempts have come to so far. */
   static final class Item<T, R> {
@@ -40,6 +47,7 @@ final class Delivery<T, R> {
     private boolean inDoubt;
     private int round;
     private int overloadsInARow;
+    private @Nullable Family family;
 
     /** What to report if time runs out now. */
     private @Nullable Outcome<R> standing;
@@ -77,6 +85,12 @@ final class Delivery<T, R> {
   private int open;
 
   private boolean anyStopped;
+
+  /** The items that are in a {@link Family}, by their places. */
+  private final Map<Integer, Item<T, R>> linked = new HashMap<>(0);
+
+  /** The families of which an item has ended since the last {@link #caughtUp}. */
+  private final Set<Family> advanced = new LinkedHashSet<>(0);
 
   Delivery(
       Outbox outbox,
@@ -125,15 +139,24 @@ final class Delivery<T, R> {
   }
 
   void start(List<T> values) {
-    byRoute(itemsOf(values))
-        .forEach(
-            (route, items) -> {
-              if (outbox.isFull(route, priority)) {
-                loop.execute(() -> giveUp(items, FULL));
-              } else {
-                enqueue(route, items);
-              }
-            });
+    List<Item<T, R>> items = itemsOf(values);
+    for (List<Integer> places : api.familiesIn(values)) {
+      var family = new Family(places);
+      for (int index : places) {
+        items.get(index).family = family;
+        linked.put(index, items.get(index));
+      }
+    }
+    dispatch(
+        items,
+        new LinkedHashSet<>(0),
+        (route, lot) -> {
+          if (outbox.isFull(route, priority)) {
+            loop.execute(() -> giveUp(lot, FULL));
+          } else {
+            enqueue(route, lot);
+          }
+        });
   }
 
   private List<Item<T, R>> itemsOf(List<T> values) {
@@ -146,15 +169,60 @@ final class Delivery<T, R> {
   }
 
   private void send(List<Item<T, R>> items) {
-    byRoute(items).forEach(this::enqueue);
+    dispatch(items, new LinkedHashSet<>(0), this::enqueue);
   }
 
-  private Map<Route, List<Item<T, R>>> byRoute(List<Item<T, R>> items) {
+  /**
+   * Passes on these items, and what may now leave of these families. A family goes by one route,
+   * and within one request.
+   */
+  private void dispatch(
+      List<Item<T, R>> items, Set<Family> families, BiConsumer<Route, List<Item<T, R>>> to) {
     var byRoute = new LinkedHashMap<Route, List<Item<T, R>>>();
     for (Item<T, R> item : items) {
-      byRoute.computeIfAbsent(api.routeOf(item.value), _ -> new ArrayList<>()).add(item);
+      if (item.family == null) {
+        byRoute.computeIfAbsent(api.routeOf(item.value), _ -> new ArrayList<>()).add(item);
+      } else {
+        item.family.ready(item.index);
+        families.add(item.family);
+      }
     }
-    return byRoute;
+    var together = new LinkedHashMap<Route, List<List<Integer>>>(0);
+    List<Item<T, R>> behind = new ArrayList<>(0);
+    for (Family family : families) {
+      if (family.isBroken()) {
+        behind.addAll(linkedAt(family.takeAll()));
+        continue;
+      }
+      List<Integer> leaving = family.take(RouteQueue.MAX_REQUEST_ITEMS);
+      if (!leaving.isEmpty()) {
+        Route route = api.routeOf(requireNonNull(linked.get(family.head())).value);
+        together.computeIfAbsent(route, _ -> new ArrayList<>()).add(leaving);
+      }
+    }
+    byRoute.forEach(to);
+    together.forEach(
+        (route, all) ->
+            Families.inLots(all, RouteQueue.MAX_REQUEST_ITEMS)
+                .forEach(lot -> to.accept(route, linkedAt(lot))));
+    if (!behind.isEmpty()) {
+      loop.execute(() -> giveUp(behind, BEHIND));
+    }
+  }
+
+  private List<Item<T, R>> linkedAt(List<Integer> places) {
+    return places.stream().map(index -> requireNonNull(linked.get(index))).toList();
+  }
+
+  /** It is out of the way of its family's later items, or if it is not settled, stops them. */
+  private void leave(Item<T, R> item, boolean settled) {
+    if (item.family != null) {
+      item.family.ended(item.index);
+      if (!settled) {
+        item.family.breakOff();
+      }
+      advanced.add(item.family);
+    }
   }
 
   /**
@@ -169,6 +237,7 @@ final class Delivery<T, R> {
   /** These will not be sent, so each ends as it stands. */
   void giveUp(List<Item<T, R>> items, String why) {
     for (Item<T, R> item : items) {
+      leave(item, false);
       if (refusal.isPresent()) {
         refuse(item, refusal.get());
       } else {
@@ -180,6 +249,7 @@ final class Delivery<T, R> {
 
   void end(Item<T, R> item, Outcome<R> outcome) {
     open--;
+    leave(item, true);
     progress.ended(item.index, outcome);
   }
 
@@ -195,6 +265,7 @@ final class Delivery<T, R> {
     }
     item.inDoubt |= again.mayHaveHappened();
     if (again.byCaller() || !progress.keepsTrying(item.index, again.reason())) {
+      leave(item, again.byCaller());
       end(item, requireNonNull(item.standing));
       return false;
     }
@@ -216,6 +287,7 @@ final class Delivery<T, R> {
   /** Its request was refused as a whole. That speaks for one attempt, so a doubt stands. */
   void refuse(Item<T, R> item, Problem problem) {
     refusal = refusal.or(() -> Optional.of(problem));
+    leave(item, false);
     if (!item.inDoubt) {
       open--;
       anyStopped = true;
@@ -241,6 +313,11 @@ final class Delivery<T, R> {
       unsettled = new ArrayList<>(0);
       pauseMillis = MAX_PAUSE_MILLIS;
       sendAgain(items, askedMillis);
+    }
+    if (!advanced.isEmpty()) {
+      Set<Family> families = new LinkedHashSet<>(advanced);
+      advanced.clear();
+      dispatch(List.of(), families, this::enqueue);
     }
     if (open == 0 && anyStopped) {
       anyStopped = false;
@@ -276,7 +353,10 @@ final class Delivery<T, R> {
   private boolean endedIfLate(List<Item<T, R>> items) {
     boolean late = loop.nanoTime() - deadline >= 0;
     if (late) {
-      items.forEach(item -> end(item, requireNonNull(item.standing)));
+      for (Item<T, R> item : items) {
+        leave(item, false);
+        end(item, requireNonNull(item.standing));
+      }
     }
     return late;
   }

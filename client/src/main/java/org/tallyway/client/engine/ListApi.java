@@ -24,6 +24,11 @@ interface ListApi<T, R> {
 
   Route routeOf(T item);
 
+  /** The places of the items that must keep their order among themselves, by family. */
+  default List<List<Integer>> familiesIn(List<T> items) {
+    return List.of();
+  }
+
   /** Routes that between them reach every node. */
   List<Route> routes();
 

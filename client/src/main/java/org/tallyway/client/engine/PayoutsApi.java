@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import org.tallyway.client.log.DecisionJson;
 import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.log.Families;
 import org.tallyway.client.payout.PayoutJson;
 import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
@@ -26,6 +27,11 @@ record PayoutsApi(
   @Override
   public Route routeOf(Decision decision) {
     return lanes.routeOf(decision);
+  }
+
+  @Override
+  public List<List<Integer>> familiesIn(List<Decision> decisions) {
+    return Families.in(decisions);
   }
 
   @Override

@@ -20,7 +20,7 @@ import org.tallyway.runtime.Loop;
  */
 final class RouteQueue {
   /** An item is under 5 KiB however it is escaped, so a request stays under 16 MiB. */
-  private static final int MAX_REQUEST_ITEMS = 2000;
+  static final int MAX_REQUEST_ITEMS = 2000;
 
   /** Items travel together only if their time limits are about the same. */
   private static final long TIMEOUT_STEP_MILLIS = 100;

@@ -196,6 +196,28 @@ class RouteQueueTest {
     assertThat(arrived).flatMap(Arrived::ids).containsExactly("quick");
   }
 
+  @Test
+  void noFamilyIsCutBetweenRequestsThatAreOutTogether() {
+    List<Decision> rows = new ArrayList<>();
+    for (String turn : List.of("first-", "second-")) {
+      IntStream.range(0, 1100).forEach(i -> rows.add(claw(turn + i, "w" + i)));
+    }
+    IntStream.range(0, 2001).forEach(i -> rows.add(claw("long-" + i, "one")));
+    sender.decide(rows, Priority.BULK, LONG, new Collector<>(rows.size(), () -> {}));
+    runFor(10);
+
+    assertThat(arrived).map(request -> request.ids().size()).containsExactly(2000, 200, 2000);
+    assertThat(arrived.get(1).ids()).startsWith("first-1000").endsWith("second-1099");
+    arrived.getLast().answer(arrived.getLast().issued());
+    runFor(10);
+    assertThat(arrived.getLast().ids()).containsExactly("long-2000");
+  }
+
+  private static Decision claw(String id, String worker) {
+    return new Decision(
+        id, worker, Kind.CLAWBACK, 1, "EUR", "bank-0", "A" + worker, null, null, "of-" + worker);
+  }
+
   private Collector<DecisionResult> cashOut(String id, Duration patience) {
     var collector = new Collector<DecisionResult>(1, () -> {});
     sender.decide(List.of(decision(id)), Priority.INSTANT, patience, collector);

@@ -2,7 +2,6 @@ package org.tallyway.log.intake;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +26,7 @@ final class LinkedRows {
   private static final String NO_PLACE_YET =
       "It is logged, but may not have its place among those that name the same decision. Send it again.";
 
+  private static final long RETRY_MILLIS = 200;
   private static final String AGAIN = Codes.of(DecisionResult.Delay.AWAITING_REF);
 
   private final List<Decision> rows;
@@ -34,22 +34,6 @@ final class LinkedRows {
 
   /** The places of the rows that name each id. */
   private final Map<String, List<Integer>> naming = new HashMap<>();
-
-  /** The places of the rows that name another id, and of all that share an id with those. */
-  static BitSet among(List<Decision> list) {
-    Set<String> ids = new HashSet<>(0);
-    for (Decision row : list) {
-      if (row.follows()) {
-        ids.add(IdForms.composed(row.id()));
-        row.namedIds().forEach(named -> ids.add(IdForms.composed(named)));
-      }
-    }
-    var places = new BitSet(0);
-    for (int place = 0; place < list.size() && !ids.isEmpty(); place++) {
-      places.set(place, ids.contains(IdForms.composed(list.get(place).id())));
-    }
-    return places;
-  }
 
   /**
    * A row may have no part while the one that it names must be sent again. So it is not
@@ -129,6 +113,12 @@ final class LinkedRows {
         .toList();
   }
 
+  /** For a row that is not logged, since an earlier one of its family must come again. */
+  static DecisionResult behindAnother(String id) {
+    return new DecisionResult.Retry(
+        id, DecisionResult.Delay.AWAITING_REF, NOT_ALL_LOGGED.detail(), RETRY_MILLIS);
+  }
+
   /** Whether a row must be sent again for want of a verdict on its {@code ref}, or of its place. */
   static boolean awaitsRef(DecisionResult result) {
     return (result instanceof DecisionResult.Unknown unknown && unknown.reason().equals(AGAIN))
@@ -151,10 +141,14 @@ final class LinkedRows {
     return IdForms.composed(rows.get(place).id());
   }
 
-  /** Any other "unknown" has its slot. */
   private boolean isOpen(int place) {
-    return answers.get(place) instanceof DecisionResult.Retry
-        || (answers.get(place) instanceof DecisionResult.Unknown unknown
+    return mustComeAgain(answers.get(place));
+  }
+
+  /** Any other "unknown" has its slot. */
+  static boolean mustComeAgain(DecisionResult result) {
+    return result instanceof DecisionResult.Retry
+        || (result instanceof DecisionResult.Unknown unknown
             && (unknown.reason().equals(NoReceiptResults.LEADER_CHANGED)
                 || unknown.reason().equals(AGAIN)));
   }

@@ -21,7 +21,7 @@ import org.tallyway.log.query.FoundIds;
 import org.tallyway.log.ref.RefRule;
 import org.tallyway.log.ref.RefVerdict;
 import org.tallyway.log.refs.FirstReceipts;
-import org.tallyway.log.refs.LaterHolds;
+import org.tallyway.log.refs.LaterRivals;
 import org.tallyway.log.refs.RefLookUp;
 import org.tallyway.log.refs.Reserving;
 import org.tallyway.protocol.decision.Decision;
@@ -30,7 +30,7 @@ import org.tallyway.runtime.Loop;
 /**
  * Logs some rows that have a {@code ref}, with those that they name. It refuses a new decision that
  * can never follow its {@code ref}, and gives no receipt to carry for one that must wait. It keeps
- * the rows' order, but for {@link LaterHolds}.
+ * the rows' order, but for {@link LaterRivals}.
  *
  * @param front the call's loop
  * @param lanes logs rows, and gives a result for each. It is called on that loop.
@@ -80,17 +80,24 @@ record RefCheck(
       judge(decisions, 0, _ -> {}, done);
       return;
     }
-    BitSet later = LaterHolds.in(decisions);
-    if (later.isEmpty()) {
+    if (!new LaterRivals(decisions, Optional.empty()).any()) {
       logAndReserve(decisions, (results, _) -> done.accept(results));
-    } else {
-      decideInTurn(decisions, later, done);
+      return;
     }
+    // Most rows of one worker are no rivals, and only what they lead to can tell.
+    refs.lineagesOf(decisions, PATIENCE)
+        .thenAcceptAsync(
+            found -> decideInTurn(decisions, new LaterRivals(decisions, found), done), front);
   }
 
   /** Logs the others and reserves their parts, before it turns to those in the later places. */
   private void decideInTurn(
-      List<Decision> decisions, BitSet later, Consumer<List<DecisionResult>> done) {
+      List<Decision> decisions, LaterRivals rivals, Consumer<List<DecisionResult>> done) {
+    BitSet later = rivals.in(decisions);
+    if (later.isEmpty()) {
+      logAndReserve(decisions, (results, _) -> done.accept(results));
+      return;
+    }
     List<Decision> first =
         IntStream.range(0, decisions.size())
             .filter(i -> !later.get(i))
@@ -110,9 +117,9 @@ record RefCheck(
                         .toList());
               };
           if (open.isEmpty()) {
-            decide(rest, merged);
+            decideInTurn(rest, rivals, merged);
           } else {
-            // A later hold would take the place of one that has yet to get it.
+            // A later rival would take the place of one that has yet to get it.
             merged.accept(
                 rest.stream().map(row -> retry(row.id(), whyNotYet(open.get()))).toList());
           }
@@ -121,7 +128,7 @@ record RefCheck(
 
   /**
    * A row that names another of its list can get its part only once that is logged, and one that
-   * names a free id gets a turn. This gives the results, and why some part that a later hold is
+   * names a free id gets a turn. This gives the results, and why some part that a later rival is
    * judged by may be missing.
    */
   private void logAndReserve(

@@ -1,6 +1,6 @@
 package org.tallyway.log.intake;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.client.log.DecisionResult;
+import org.tallyway.client.log.Families;
 import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.refs.FirstReceipts;
 import org.tallyway.log.refs.RefLookUp;
@@ -43,49 +44,62 @@ final class RefDoor implements Intake {
 
   @Override
   public void take(Call call) {
-    BitSet linked = LinkedRows.among(call.rows());
-    if (linked.isEmpty()) {
+    List<List<Integer>> families = Families.in(call.rows());
+    if (families.isEmpty()) {
       lanes.take(call);
       return;
     }
+    var linked = new BitSet();
+    families.forEach(family -> family.forEach(linked::set));
     var replies = new Replies(call);
     int[] free = IntStream.range(0, call.rows().size()).filter(row -> !linked.get(row)).toArray();
     if (free.length > 0) {
       lanes.take(call.with(call.step(), call.rowsAt(free), replies.of(free)));
     }
     int[] places = linked.stream().toArray();
-    check(call.with(call.step(), call.rowsAt(places), replies.of(places)));
+    check(
+        call.with(call.step(), call.rowsAt(places), replies.of(places)),
+        Families.inLots(families, Admission.ROUND).stream()
+            .map(lot -> lot.stream().mapToInt(row -> Arrays.binarySearch(places, row)).toArray())
+            .toList());
   }
 
-  private void check(Call call) {
-    Loop loop = call.loop();
+  /** The lots hold whole families, and so are checked side by side. */
+  private void check(Call call, List<int[]> lots) {
     ResultSink<DecisionResult> logged =
         call.step().pays()
             ? new LinkedPayouts(call, lanes, refs)
             : (row, result) -> call.sink().put(row, new Answer.Decided(result));
-    List<CheckRoom.Check> checks = new ArrayList<>();
-    for (int next = 0; next < call.rows().size(); next += Admission.ROUND) {
-      int from = next;
-      List<Decision> rows =
-          call.rows().subList(from, Math.min(call.rows().size(), from + Admission.ROUND));
-      Consumer<List<DecisionResult>> tell =
-          results ->
-              IntStream.range(0, rows.size()).forEach(i -> logged.put(from + i, results.get(i)));
-      checks.add(
-          new CheckRoom.Check(
-              rows.size(),
-              stay -> loop.execute(() -> decide(call, rows, stay, tell)),
-              () ->
-                  loop.execute(
-                      () ->
-                          tell.accept(
-                              rows.stream()
-                                  .map(row -> NoReceiptResults.overloaded(row.id()))
-                                  .toList()))));
-    }
-    rooms
-        .computeIfAbsent(wayOf(call), way -> new CheckRoom(refs.loop(), way.instant()))
-        .offer(call.urgency(), checks);
+    CheckRoom room =
+        rooms.computeIfAbsent(wayOf(call), way -> new CheckRoom(refs.loop(), way.instant()));
+    room.offer(call.urgency(), lots.stream().map(lot -> checkOf(call, room, lot, logged)).toList());
+  }
+
+  /** A family that is too large for one check takes several, one after another. */
+  private CheckRoom.Check checkOf(
+      Call call, CheckRoom room, int[] lot, ResultSink<DecisionResult> logged) {
+    int[] rest = Arrays.copyOfRange(lot, Math.min(lot.length, Admission.ROUND), lot.length);
+    List<Decision> rows = call.rowsAt(Arrays.copyOf(lot, lot.length - rest.length));
+    Consumer<List<DecisionResult>> tell =
+        results -> {
+          IntStream.range(0, rows.size()).forEach(i -> logged.put(lot[i], results.get(i)));
+          if (call.step().pays() && results.stream().anyMatch(LinkedRows::mustComeAgain)) {
+            for (int place : rest) {
+              logged.put(place, LinkedRows.behindAnother(call.rows().get(place).id()));
+            }
+          } else if (rest.length > 0) {
+            room.offer(call.urgency(), List.of(checkOf(call, room, rest, logged)));
+          }
+        };
+    Loop loop = call.loop();
+    return new CheckRoom.Check(
+        rows.size(),
+        stay -> loop.execute(() -> decide(call, rows, stay, tell)),
+        () ->
+            loop.execute(
+                () ->
+                    tell.accept(
+                        rows.stream().map(row -> NoReceiptResults.overloaded(row.id())).toList())));
   }
 
   private void decide(

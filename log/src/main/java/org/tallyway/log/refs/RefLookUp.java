@@ -374,6 +374,24 @@ public record RefLookUp(
             });
   }
 
+  /** What the log has of these rows and of all above them, unless a lane is silent. */
+  public CompletableFuture<Optional<FoundIds>> lineagesOf(List<Decision> rows, Duration patience) {
+    CompletableFuture<Optional<FoundIds>> all =
+        FoundIds.NONE
+            .andAllBriefly(
+                questions.search(),
+                found -> {
+                  var known = new LaterRivals(rows, Optional.of(found));
+                  return rows.stream()
+                      .flatMap(
+                          row -> Stream.concat(Stream.of(row.id()), known.above(row).stream()));
+                })
+            .handle((found, _) -> Optional.ofNullable(found));
+    Loop.Timer timer = loop.schedule(patience, () -> all.complete(Optional.empty()));
+    all.thenRunAsync(timer::cancel, loop);
+    return all;
+  }
+
   /** Bars those of some ids that are free, and gives those that are known to be barred in time. */
   public CompletableFuture<Set<String>> bar(List<String> ids, Duration patience) {
     return orNone(patience, questions.search().orBar(ids).thenApply(FoundIds::barred));

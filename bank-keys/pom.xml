@@ -14,6 +14,10 @@
       <artifactId>tallyway-bank-api</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.tallyway</groupId>
+      <artifactId>tallyway-csv</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.stripe</groupId>
       <artifactId>stripe-java</artifactId>
     </dependency>

@@ -2,8 +2,9 @@
 
 usage: MIRROR_TOKEN=... python3 mirror.py old.csv PORT
 
-The table has id, amount_minor, currency, account and outcome, and perhaps code. Replace it with a
-newer one by renaming that over it. A real service would ask the old system's database.
+The table has id, amount_minor, currency, account and outcome, and perhaps code and returned_minor.
+Replace it with a newer one by renaming that over it.
+A real service would ask the old system's database.
 """
 
 import csv
@@ -21,17 +22,29 @@ AUTHORIZATION = f"Bearer {os.environ['MIRROR_TOKEN']}"
 
 # A return is listed by Tallyway's reference. A real service keeps these two in its database.
 references: dict[str, str] = {}
-returned: list[str] = []
+returned: list[dict[str, object]] = []
 
 
 @lru_cache(maxsize=1)
 def read_table(_changed_at_ns: int) -> dict[str, dict[str, str]]:
     with TABLE.open(newline="", encoding="utf-8-sig") as file:
-        return {row["id"]: row for row in csv.DictReader(file)}
+        return {row["id"].strip(): row for row in csv.DictReader(file, restval="")}
 
 
 def old_payouts() -> dict[str, dict[str, str]]:
     return read_table(TABLE.stat().st_mtime_ns)
+
+
+def number(cell: str) -> int | str:
+    """A cell that is none goes as it is, so that only its own payout waits."""
+    try:
+        return int(cell)
+    except ValueError:
+        return cell
+
+
+def part_of(row: dict[str, str]) -> int | str:
+    return number(row.get("returned_minor", "").strip() or "0")
 
 
 def result_for(payout: dict[str, str], rows: dict[str, dict[str, str]]) -> dict[str, object]:
@@ -40,20 +53,31 @@ def result_for(payout: dict[str, str], rows: dict[str, dict[str, str]]) -> dict[
     if row is None:
         return {"id": payout["id"], "outcome": "pending"}
     return {
-        **{name: row[name] for name in ("id", "outcome", "currency", "account")},
-        "amount_minor": int(row["amount_minor"]),
-        "code": row.get("code", ""),
+        "id": payout["id"],
+        **{name: row.get(name, "") for name in ("outcome", "currency", "account", "code")},
+        "amount_minor": number(row.get("amount_minor", "")),
+        "returned_minor": part_of(row),
     }
 
 
+def return_of(row: dict[str, str], reference: str) -> dict[str, object] | None:
+    outcome, part = row["outcome"].strip().lower(), part_of(row)
+    if outcome == "returned":
+        return {"reference": reference}
+    if outcome == "paid" and part:
+        return {"reference": reference, "returned_minor": part, "paid_minor": number(row["amount_minor"])}
+    return None
+
+
 def returns_after(cursor: int) -> dict[str, object]:
-    listed = set(returned)
+    listed = {json.dumps(each) for each in returned}
     for id_, row in old_payouts().items():
-        if row["outcome"] == "returned" and id_ in references and references[id_] not in listed:
-            returned.append(references[id_])
+        item = return_of(row, references[id_]) if id_ in references else None
+        if item and json.dumps(item) not in listed:
+            returned.append(item)
     page = returned[cursor : cursor + 1000]
     end = min(cursor + len(page), len(returned))
-    return {"returns": [{"reference": each} for each in page], "next": str(end)}
+    return {"returns": page, "next": str(end)}
 
 
 class Mirror(BaseHTTPRequestHandler):

@@ -736,3 +736,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [resume-by-id-hides-a-refund](resume-by-id-hides-a-refund.md) | A repeated resumption by id hid a refund |
 | [linked-rows-lose-their-order](linked-rows-lose-their-order.md) | Sound rows of a table were cancelled for later ones |
 | [slow-bank-holds-a-table-with-refs](slow-bank-holds-a-table-with-refs.md) | One slow bank held up a table with refs |
+| [a-mirror-is-not-a-bank](a-mirror-is-not-a-bank.md) | A mirror barred reissues, lost returns and stalled on one odd row |
+| [an-import-was-not-whole](an-import-was-not-whole.md) | An import said that it was whole, or left a paid id free |

@@ -7,6 +7,6 @@ The ledger rightly ignored the second's settlement, but that gateway told the lo
 
 **Fix.** After another's attempt at a mirror, a gateway reads the ledger before it answers, and claims the slot anew if it is free. Doing so at every bank would add a round to each payout that a cut site leaves at its bank.
 
-`GET /v1/payments/…` at a gateway still passes on the mirror's word for an attempt that is held. That is true of the old system, and the ledger follows once the payout is presented again.
+`GET /v1/payments/…` at a gateway went on passing on the mirror's word for an attempt that is held, until [a later fix](a-mirror-is-not-a-bank.md).
 
 **Test.** `MirrorRaceTest` forces that order in simulated time, also for a caller that names its attempt. The first fix told a mirror by its name, which a real bank from 0.4.0 can have, and missed that caller. A second reader found both, and the adapter now says it.

@@ -2,6 +2,7 @@ package org.tallyway.csv;
 
 import java.text.Normalizer;
 import java.util.Currency;
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -75,6 +76,16 @@ public final class Cells {
     String account = name("account", word(cell));
     Matcher kept = KEPT_AS_TEXT.matcher(account);
     return kept.matches() ? kept.replaceFirst("$1$2") : account;
+  }
+
+  /** A currency's code, if the cell holds one in any letter case. */
+  public static String currency(String cell) {
+    return word(cell).toUpperCase(Locale.ROOT);
+  }
+
+  /** Whether an {@link #account} is one that was logged, whose bank may spell it its own way. */
+  public static boolean isSameAccount(String account, String logged) {
+    return account.replace(" ", "").equalsIgnoreCase(logged);
   }
 
   public static InvalidException turnedIntoNumber(String column, String value) {

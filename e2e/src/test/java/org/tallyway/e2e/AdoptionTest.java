@@ -37,7 +37,7 @@ class AdoptionTest {
   private static final int RUNS = 20;
   private static final String MIRROR_TOKEN = "a-token-that-only-the-mirror-and-its-gateway-know";
   private static final String OLD_COLUMNS =
-      "id,worker,kind,amount_minor,currency,bank,account,outcome\n";
+      "id,worker,kind,amount_minor,currency,bank,account,outcome,returned_minor,ref,replaces\n";
 
   @Test
   void aPlatformListsItsWorkAndRunsInShadow() throws Exception {
@@ -67,17 +67,36 @@ class AdoptionTest {
 
   private static void runInShadow(Cluster cluster) throws Exception {
     List<String> paidBefore = cluster.paidIds();
-    writeOld(
-        cluster,
+    String past =
         """
-        old-1,cy,pay,1000,EUR,mirror-old,CY1,paid
-        old-2,cy,pay,2000,EUR,mirror-old,CY1,rejected
-        old-hold,cy,hold,500,EUR,mirror-old,CY1,paid
-        stray,cy,pay,100,EUR,bank-3,CY1,paid
-        """);
+        old-2,cy,pay,2000,EUR,mirror-old,CY1,rejected,,,
+        old-hold,cy,hold,500,EUR,mirror-old,CY1,paid,,,
+        old-3,di,pay,700,eur,mirror-old,DI1,returned,,,
+        old-3b,di,pay,700,eur,mirror-old,DI1,paid,200,,old-3
+        """;
+    String first = "old-1,cy,pay,1000,EUR,mirror-old,CY1,paid,,,\n";
+    writeOld(cluster, first + past + "stray,cy,pay,100,EUR,bank-3,CY1,paid,,,\n");
     assertThat(cluster.run("import", "old.csv", "--bank=mirror-old").expect(1).jsonLines())
-        .extracting(line -> line.text(line.has("outcome") ? "outcome" : "reason"))
-        .containsExactly("paid", "rejected", "recorded", "invalid");
+        .extracting(line -> line.text("id") + " " + line.text("reason"))
+        .containsExactly("stray invalid");
+    assertThat(
+            Web.get(runningLog(cluster), "/v1/payouts?id=old-1", cluster.token(Token.LOG)).status())
+        .isEqualTo(404);
+    writeOld(cluster, first + past);
+    assertThat(cluster.run("import", "old.csv", "--bank=mirror-old").expect(0).jsonLines())
+        .extracting(line -> line.text("outcome") + (line.has("returned_minor") ? " in part" : ""))
+        .containsExactly("paid", "rejected", "recorded", "returned", "paid in part");
+    // Only the log can see that this one does not fit, and no live bank may pay it afterwards.
+    Files.writeString(
+        cluster.file("more.csv"),
+        OLD_COLUMNS
+            + first.replace("paid", "rejected")
+            + "old-3c,di,pay,700,EUR,mirror-old,DI1,paid,,,old-3\n");
+    assertThat(cluster.run("import", "more.csv", "--bank=mirror-old").expect(1).jsonLines())
+        .extracting(line -> line.text(line.has("differs") ? "differs" : "reason"))
+        .containsExactly(
+            "the table says rejected, and the old system's service has not", "already_replaced");
+    payout(cluster, "old-3c,di,pay,7.00,EUR,bank-3,DI1,,\n", 1);
     cluster.run("import", "old.csv", "--bank=bank-3").expect(2);
     payout(
         cluster,
@@ -103,12 +122,11 @@ class AdoptionTest {
     PrivateFiles.write(settings, sound);
     writeOld(
         cluster,
-        """
-        old-1,cy,pay,1000,EUR,mirror-old,CY1,returned
-        old-2,cy,pay,2000,EUR,mirror-old,CY1,rejected
-        old-hold,cy,hold,500,EUR,mirror-old,CY1,paid
-        shadow-1,cy,pay,300,EUR,mirror-old,CY1,paid
-        shadow-2,cy,pay,440,EUR,mirror-old,CY1,paid
+        first.replace("paid", "returned")
+            + past
+            + """
+        shadow-1,cy,pay,300,EUR,mirror-old,CY1,paid,,,
+        shadow-2,cy,pay,440,EUR,mirror-old,CY1,paid,,,
         """);
     cluster.start(gateway);
 
@@ -117,7 +135,7 @@ class AdoptionTest {
         cluster,
         "live-1,cy,pay,20.00,EUR,bank-3,CY1,,old-2\nlive-2,cy,pay,5.00,EUR,bank-3,CY1,old-hold,\n",
         0);
-    until(cluster, "/v1/owed", "wage-2 500", "old-1 1000");
+    until(cluster, "/v1/owed", "wage-2 500", "old-3b 200", "old-1 1000");
     until(cluster, "/v1/holds", "hold-1 3500");
     Web.until(
         "the restarted gateway hears of the shadow payout",

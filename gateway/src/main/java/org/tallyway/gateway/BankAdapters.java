@@ -249,10 +249,8 @@ final class BankAdapters {
         Supplier<String> token = token(bank);
         Set<Kind> kinds = bank.options().containsKey("kinds") ? kinds(bank) : Set.of(Kind.PAY);
         var keyed = new Keyed(bank, MIRROR_QUESTIONS, ReadLimits.none());
-        var awaited =
-            new Awaited(
-                reference ->
-                    amounts.thenComposeAsync(log -> log.decisionOf(reference), context.loop()));
+        var decisions = amounts.thenApply(AmountCheck::decisions);
+        var awaited = new Awaited(reference -> decisions.thenCompose(log -> log.apply(reference)));
         yield loop ->
             keyed.bank(
                 loop,

@@ -26,6 +26,12 @@ public interface BankNews {
   void returned(String reference, Return.Extent extent, String code, Runnable heard);
 
   /**
+   * Call it before answering {@code EXECUTED} for a payment of which some has come back already, so
+   * that the ledger records both at once. Tell that by {@link #returned} too.
+   */
+  default void foundReturned(String reference, Return.Extent extent, String code) {}
+
+  /**
    * An item of a bank's list of returns.
    *
    * @param reference empty if it gives none

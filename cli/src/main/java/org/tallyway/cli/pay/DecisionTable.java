@@ -56,9 +56,29 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
       Stream.concat(Stream.of("id", "worker", ACCOUNT, "payee_name", "ref"), DETAILS.stream())
           .toList();
 
+  /** Columns that a command reads beside a decision's own. */
+  interface Beside {
+    Beside NONE = new Beside() {};
+
+    default List<String> columns() {
+      return List.of();
+    }
+
+    /** See {@link TableKind#isComplete}. */
+    default boolean isComplete(String column, String cell) {
+      return false;
+    }
+
+    /** It may refuse the row with an {@link InvalidException}, and may be given it again. */
+    default void read(Decision decision, CsvTable row) {}
+  }
+
   private static final class Known extends TableKind {
-    Known(TableOptions.Given options) {
-      super(options, Stream.concat(REQUIRED.stream(), OTHERS.stream()).toList());
+    private final Beside beside;
+
+    Known(TableOptions.Given options, Beside beside) {
+      super(options, Stream.of(REQUIRED, OTHERS, beside.columns()).flatMap(List::stream).toList());
+      this.beside = beside;
     }
 
     @Override
@@ -97,7 +117,9 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
 
     @Override
     protected boolean isComplete(String column, String cell) {
-      return column.equals("kind") ? isKind(cell) : super.isComplete(column, cell);
+      return column.equals("kind")
+          ? isKind(cell)
+          : super.isComplete(column, cell) || beside.isComplete(column, cell);
     }
 
     @Override
@@ -126,10 +148,11 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
 
   private final JudgedTable file;
   private final Amounts amounts;
-  private final CsvTable table;
+  private final Beside beside;
   private final boolean hasDetails;
   private final TwinLines twins = new TwinLines();
 
+  private CsvTable table;
   private boolean hasFragileIds;
   private boolean hasNamedIds;
 
@@ -137,8 +160,13 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   record Id(long line, String text, String worker, String bank, String account) {}
 
   DecisionTable(Path path, TableOptions.Given options) throws IOException {
+    this(path, options, Beside.NONE);
+  }
+
+  DecisionTable(Path path, TableOptions.Given options, Beside beside) throws IOException {
+    this.beside = beside;
     amounts = new Amounts(options.mark());
-    file = new JudgedTable(path, new Known(options), this::survey);
+    file = new JudgedTable(path, new Known(options, beside), this::survey);
     try {
       table = file.open();
     } catch (IOException | RuntimeException unusable) {
@@ -169,6 +197,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
     } while (table.repeatsHeader());
     try {
       Decision decision = read();
+      beside.read(decision, table);
       return Optional.of(new Row.Send<>(table.line(), decision.id(), decision));
     } catch (InvalidException invalid) {
       String id = table.cell("id").strip();
@@ -186,6 +215,12 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
     try (file) {
       table.close();
     }
+  }
+
+  /** Goes back to the first row of the same copy. */
+  void rewind() throws IOException {
+    table.close();
+    table = file.open();
   }
 
   TwinLines twins() {
@@ -283,7 +318,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
               + String.join(", ", empty)
               + "; fill it in, or delete it if it is a total or a note");
     }
-    String currency = Cells.word(table.cell("currency")).toUpperCase(Locale.ROOT);
+    String currency = Cells.currency(table.cell("currency"));
     Decision decision =
         Decision.of(
             name("id"),

@@ -2,6 +2,7 @@ package org.tallyway.cli.pay;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.DecimalMarkOption;
 import org.tallyway.cli.shell.Exit;
+import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.InputFile;
 import org.tallyway.cli.shell.Network;
 import org.tallyway.cli.table.TableOptions;
@@ -96,6 +98,36 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
     try (var input = new InputFile(file);
         var table = new DecisionTable(input.path(), tableOptions.with(decimalMark.given()))) {
       return checkOrSend(InputStream.nullInputStream(), _ -> table, table);
+    }
+  }
+
+  /** The same for rows of one bank, of which none is sent unless all pass {@code --check}. */
+  final Exit sendWholeFile(String bank, DecisionTable.Beside beside)
+      throws IOException, InterruptedException {
+    var trial = new DryRun(Optional.of(List.of(bank)), this::accountForm, true, out());
+    try (var input = new InputFile(file)) {
+      if (!TABLE_NAME.matcher(file).matches()) {
+        try (InputStream first = Files.newInputStream(input.path());
+            InputStream second = Files.newInputStream(input.path())) {
+          requireSound(trial, new DecisionLines(first));
+          return checkOrSend(second, DecisionLines::new, null);
+        }
+      }
+      try (var table =
+          new DecisionTable(input.path(), tableOptions.with(decimalMark.given()), beside)) {
+        requireSound(trial, table);
+        table.rewind();
+        return checkOrSend(InputStream.nullInputStream(), _ -> table, table);
+      }
+    }
+  }
+
+  private void requireSound(DryRun trial, Rows<Decision> rows) throws IOException {
+    if (!check && trial.reportErrors(screened(rows)) > 0) {
+      throw new Failure(
+          Exit.REFUSED,
+          "nothing was logged, since the output's lines are refused",
+          "Correct them. If you delete one that the engine could repeat, first bar its id with `tallyway payout --cancel`.");
     }
   }
 

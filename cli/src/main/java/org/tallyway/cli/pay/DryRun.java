@@ -62,7 +62,8 @@ final class DryRun {
     this.out = out;
   }
 
-  Exit run(Rows<Decision> rows) throws IOException {
+  /** Prints the errors alone, and counts them. */
+  long reportErrors(Rows<Decision> rows) throws IOException {
     for (Optional<Row<Decision>> row = rows.next(); row.isPresent(); row = rows.next()) {
       switch (row.get()) {
         case Row.Settled<Decision>(ResultLine refusal) -> report(refusal);
@@ -73,6 +74,11 @@ final class DryRun {
       throw new Failure(
           Exit.USAGE, "the file holds no decisions", "Check the export that wrote it.");
     }
+    return errors;
+  }
+
+  Exit run(Rows<Decision> rows) throws IOException {
+    reportErrors(rows);
     if (json) {
       out.println(new String(Json.object(this::writeSummary), UTF_8));
     } else {

@@ -11,6 +11,7 @@ enum Ending {
   RECORDED("recorded with no money moved", Exit.DONE),
   IN_BATCH("logged and not sent", Exit.DONE),
   IMPORTED("imported with the old system's outcome", Exit.DONE),
+  DIFFERS("logged with another outcome than the table's", Exit.REFUSED),
   PROVEN("proven", Exit.DONE),
   CANCELLED("cancelled", Exit.DONE),
   /** Not {@link Exit#DONE}, so that no script pays anew after cancelling a mistyped id. */

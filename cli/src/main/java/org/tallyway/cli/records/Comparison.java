@@ -8,8 +8,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.tallyway.cli.table.OldOutcome;
 import org.tallyway.client.records.DatedOutcome;
 import org.tallyway.client.records.ExportRow;
+import org.tallyway.csv.Cells;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.IdForms;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -79,17 +81,22 @@ final class Comparison {
     Decision decision = own.decision();
     String outcome = asOldSystemHasIt(own.state().outcome());
     if (!decision.bank().equals(mirror)) {
+      // What failed at a live bank is listed as owed, and so is a reissue that was cancelled there.
+      boolean isWithdrawn =
+          own.state().outcome() == PaymentOutcome.CANCELLED
+              && decision.details().replaces() == null;
       return Optional.of("live_and_old")
-          .filter(_ -> !outcome.equals("rejected") && !row.outcome().equals("rejected"));
+          .filter(_ -> !row.outcome().word().equals(OldOutcome.REJECTED) && !isWithdrawn);
     } else if (decision.amountMinor() != row.amountMinor()
         || !decision.currency().equals(row.currency())) {
       return Optional.of("amount");
-    } else if (!decision.account().equalsIgnoreCase(row.account().replace(" ", ""))) {
+    } else if (!Cells.isSameAccount(row.account(), decision.account())) {
       return Optional.of("account");
     }
     long part = own.state().remarks().returnedMinor();
-    boolean partsAgree = !outcome.equals("paid") || row.returnedMinor().orElse(part) == part;
-    return Optional.of("outcome").filter(_ -> !outcome.equals(row.outcome()) || !partsAgree);
+    boolean partsAgree =
+        !outcome.equals("paid") || row.outcome().returnedMinor().orElse(part) == part;
+    return Optional.of("outcome").filter(_ -> !outcome.equals(row.outcome().word()) || !partsAgree);
   }
 
   private static String asOldSystemHasIt(PaymentOutcome outcome) {
@@ -116,8 +123,8 @@ final class Comparison {
         row.amountMinor(),
         row.currency(),
         row.account(),
-        row.outcome(),
-        row.returnedMinor().orElse(0));
+        row.outcome().word(),
+        row.outcome().returnedMinor().orElse(0));
   }
 
   private static String words(long minor, String currency, String to, String outcome, long part) {

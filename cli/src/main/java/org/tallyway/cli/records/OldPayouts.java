@@ -1,45 +1,31 @@
 package org.tallyway.cli.records;
 
-import static org.tallyway.protocol.wire.InvalidException.require;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.table.JudgedTable;
+import org.tallyway.cli.table.OldOutcome;
 import org.tallyway.cli.table.TableKind;
 import org.tallyway.cli.table.TableOptions;
 import org.tallyway.csv.Amounts;
 import org.tallyway.csv.Cells;
-import org.tallyway.csv.Columns;
 import org.tallyway.csv.CsvTable;
 import org.tallyway.protocol.decision.Decision;
 
 /** The old system's table of what it paid. Columns that are not compared are passed over. */
 final class OldPayouts extends TableKind {
   private static final List<String> REQUIRED = List.of("id", "currency", "account", "outcome");
-  private static final List<String> OUTCOMES = List.of("paid", "rejected", "returned", "pending");
 
-  /**
-   * @param returnedMinor the part of a paid one that came back, if the table has that column
-   */
-  record Row(
-      String id,
-      long amountMinor,
-      String currency,
-      String account,
-      String outcome,
-      OptionalLong returnedMinor) {}
+  record Row(String id, long amountMinor, String currency, String account, OldOutcome outcome) {}
 
   private OldPayouts(TableOptions.Given options) {
     super(
         options,
-        Stream.concat(REQUIRED.stream(), Stream.of(AMOUNT, AMOUNT_MINOR, "returned_minor"))
+        Stream.concat(REQUIRED.stream(), Stream.of(AMOUNT, AMOUNT_MINOR, OldOutcome.RETURNED_MINOR))
             .toList());
   }
 
@@ -54,21 +40,17 @@ final class OldPayouts extends TableKind {
   }
 
   private static Row rowOf(JudgedTable file, CsvTable table, Amounts amounts) {
-    String currency = Cells.word(table.cell("currency")).toUpperCase(Locale.ROOT);
-    String outcome = Columns.key(table.cell("outcome"));
-    require(OUTCOMES.contains(outcome), "outcome must be paid, rejected, returned or pending");
-    String part = table.cell("returned_minor");
+    String currency = Cells.currency(table.cell("currency"));
+    long amountMinor =
+        table.has(AMOUNT_MINOR)
+            ? amounts.minor(table.cell(AMOUNT_MINOR))
+            : amounts.major(table.cell(AMOUNT), currency);
     return new Row(
         Decision.checkId(file.name(table, "id")),
-        table.has("amount_minor")
-            ? amounts.minor(table.cell("amount_minor"))
-            : amounts.major(table.cell("amount"), currency),
+        amountMinor,
         currency,
         file.account(table),
-        outcome,
-        table.has("returned_minor")
-            ? OptionalLong.of(part.isBlank() ? 0 : amounts.minor(part))
-            : OptionalLong.empty());
+        OldOutcome.read(table.cell(OldOutcome.OUTCOME), table, amounts, amountMinor));
   }
 
   @Override
@@ -99,9 +81,7 @@ final class OldPayouts extends TableKind {
 
   @Override
   protected boolean isComplete(String column, String cell) {
-    return column.equals("outcome")
-        ? OUTCOMES.contains(Columns.key(cell))
-        : super.isComplete(column, cell);
+    return column.equals("outcome") ? OldOutcome.isWord(cell) : super.isComplete(column, cell);
   }
 
   @Override
@@ -116,15 +96,12 @@ final class OldPayouts extends TableKind {
 
   @Override
   public boolean isRow(List<String> headings, List<String> cells) {
-    return under(headings, cells, List.of("outcome"))
-        .map(Columns::key)
-        .anyMatch(OUTCOMES::contains);
+    return under(headings, cells, List.of("outcome")).anyMatch(OldOutcome::isWord);
   }
 
   @Override
   public boolean holdsValues(List<String> headings, List<String> cells) {
     return cells.stream().anyMatch(Amounts::isNumber)
-        && cells.stream()
-            .anyMatch(cell -> isCurrency(cell) || OUTCOMES.contains(Columns.key(cell)));
+        && cells.stream().anyMatch(cell -> isCurrency(cell) || OldOutcome.isWord(cell));
   }
 }

@@ -50,11 +50,15 @@ class ComparisonTest {
                 both,1.00,EUR,DE89,paid,,x
                 moved,1.00,EUR,DE89,rejected,,x
                 late,1.00,EUR,DE89,paid,,x
+                failed-live,1.00,EUR,DE89,paid,,x
+                stopped-live,1.00,EUR,DE89,paid,,x
                 same,1.00,EUR,DE89,paid,,x
                 """));
     List.of("same", "came-back", "part").forEach(id -> log(comparison, id, MIRROR, 1, PAID));
     List.of("more", "elsewhere", "unpaid").forEach(id -> log(comparison, id, MIRROR, 1, AT_BANK));
     List.of("both", "moved", "live").forEach(id -> log(comparison, id, "north", 1, PAID));
+    log(comparison, "failed-live", "north", 1, PaymentOutcome.REJECTED);
+    log(comparison, "stopped-live", "north", 1, CANCELLED);
     log(comparison, "held", MIRROR, 1, RECORDED);
     log(comparison, "withdrawn", MIRROR, 1, CANCELLED);
     List.of("late", "next-day").forEach(id -> log(comparison, id, MIRROR, END_MS, PAID));
@@ -68,6 +72,7 @@ class ComparisonTest {
             "part outcome",
             "unlogged only_old",
             "both live_and_old",
+            "failed-live live_and_old",
             "same twice_in_old",
             "unpaid only_tallyway");
   }

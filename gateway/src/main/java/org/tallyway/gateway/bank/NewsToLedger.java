@@ -16,7 +16,10 @@ import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.Loop;
 import org.tallyway.spend.AttemptNumber;
 
-/** Has the ledger record a bank's news. That of a rejection goes with its settlement. */
+/**
+ * Has the ledger record a bank's news. That of a rejection, or an early return, goes with its
+ * settlement.
+ */
 public record NewsToLedger(
     String bank, Loop loop, LedgerApi ledger, Genesis genesis, RecentRejections rejections)
     implements BankNews {
@@ -32,6 +35,11 @@ public record NewsToLedger(
   @Override
   public void returned(String reference, Return.Extent extent, String code, Runnable heard) {
     tell(reference, slot -> new Return(slot, extent, code, bank), heard);
+  }
+
+  @Override
+  public void foundReturned(String reference, Return.Extent extent, String code) {
+    slotOf(reference).ifPresent(slot -> rejections.add(new Return(slot, extent, code, bank)));
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.tallyway.gateway.doubt;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.tallyway.gateway.pay.World;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.payment.SlotId;
@@ -18,12 +19,17 @@ public record AmountCheck(World world, LogKeys keys) {
     return new SealedDecisions(world, keys).read(slot).thenApply(read -> judge(read, paidMinor));
   }
 
-  /** Empty while it is not sealed, or cannot be read. */
-  public CompletableFuture<Optional<Decision>> decisionOf(String reference) {
-    return Reference.findIn(reference, world.genesis())
-        .map(named -> new SealedDecisions(world, keys).read(new SlotId(named.lane(), named.slot())))
-        .map(reading -> reading.thenApply(SealedDecisions.Read::decision))
-        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
+  /** Gives each reference's decision as {@link GatheredReads#of} does. Any thread may ask it. */
+  public Function<String, CompletableFuture<Optional<Decision>>> decisions() {
+    var reads = new GatheredReads(world.loop(), new SealedDecisions(world, keys)::readAll);
+    return reference ->
+        Reference.findIn(reference, world.genesis())
+            .map(named -> new SlotId(named.lane(), named.slot()))
+            .map(
+                slot ->
+                    CompletableFuture.completedFuture(slot)
+                        .thenComposeAsync(reads::of, world.loop()))
+            .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
   }
 
   /** Whether an objection is to the amount itself, so that asking again cannot help. */

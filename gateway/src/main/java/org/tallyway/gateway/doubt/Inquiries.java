@@ -58,10 +58,11 @@ public final class Inquiries {
 
   /** A slot's state, without paying or fencing anything. */
   public void state(SlotId slot, Consumer<Optional<PaymentState>> done) {
-    state(slot, 0, done);
+    state(slot, 0, true, done);
   }
 
-  private void state(SlotId slot, int waits, Consumer<Optional<PaymentState>> done) {
+  private void state(
+      SlotId slot, int waits, boolean maySettle, Consumer<Optional<PaymentState>> done) {
     world
         .ledger()
         .look(
@@ -70,17 +71,35 @@ public final class Inquiries {
               if (reply.orElse(null) instanceof SlotState.NotYet) {
                 WitnessWait.after(waits)
                     .ifPresentOrElse(
-                        pause -> world.loop().schedule(pause, () -> state(slot, waits + 1, done)),
+                        pause ->
+                            world
+                                .loop()
+                                .schedule(pause, () -> state(slot, waits + 1, maySettle, done)),
                         () -> done.accept(Optional.of(stateOf(slot, Status.IN_DOUBT))));
               } else if (reply.orElse(null) instanceof SlotState.Held(OpenClaim doubt)) {
                 // The ledger hears of an execution a moment after the client does.
-                askBank(doubt, false, answer -> done.accept(Optional.of(stateOf(doubt, answer))));
+                askBank(doubt, false, answer -> heldState(doubt, answer, maySettle, done));
               } else if (reply.map(Inquiries::statusOf).equals(Optional.of(Status.EXECUTED))) {
                 executedState(slot, done);
               } else {
                 done.accept(reply.map(state -> stateOf(slot, statusOf(state))));
               }
             });
+  }
+
+  /** A mirror answers by id, even for an attempt that is then given back. The ledger must say. */
+  private void heldState(
+      OpenClaim held, BankAnswer answer, boolean maySettle, Consumer<Optional<PaymentState>> done) {
+    ServedBank bank = world.bankFor(held.bank(), held.slot());
+    if (answer != BankAnswer.EXECUTED || bank == null || !bank.desk().isMirror()) {
+      done.accept(Optional.of(stateOf(held, answer)));
+    } else if (maySettle) {
+      settler.now(
+          new Settlement(held.slot(), held.attempt(), Ending.EXECUTED),
+          _ -> state(held.slot(), 0, false, done));
+    } else {
+      done.accept(Optional.of(stateOf(held, BankAnswer.PENDING)));
+    }
   }
 
   /**
@@ -330,11 +349,14 @@ public final class Inquiries {
         : RulingRule.Reach.OTHER_RAIL;
   }
 
-  /** Another gateway, or this one before, may have resent it by a longer life of its key. */
+  /**
+   * Another gateway, or this one before, may have resent it by a longer life of its key. A mirror's
+   * question does nothing, whenever it arrives.
+   */
   private void untilLastArrival(
       OpenClaim held, Consumer<String> declined, Consumer<Duration> done) {
     ServedBank bank = world.bankFor(held.bank(), held.slot());
-    if (bank == null || !bank.desk().hasKeys()) {
+    if (bank == null || !bank.desk().hasKeys() || bank.desk().isMirror()) {
       done.accept(Duration.ZERO);
       return;
     }

@@ -1,12 +1,15 @@
 package org.tallyway.gateway.doubt;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.tallyway.gateway.board.BoardView;
 import org.tallyway.gateway.pay.World;
+import org.tallyway.protocol.archive.EntryPage;
 import org.tallyway.protocol.archive.LeavesRequest;
+import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Entry;
@@ -61,23 +64,26 @@ public final class Issuance {
 
   /** The slot's sealed entry, if it has one and that can be had within a few seconds. */
   static CompletableFuture<Optional<Entry>> entry(World world, SlotId slot) {
-    var found = new CompletableFuture<Optional<Entry>>();
-    Loop.Timer deadline = world.loop().schedule(PATIENCE, () -> found.complete(Optional.empty()));
+    return entries(world, slot, 1)
+        .thenApply(some -> some.stream().findFirst().flatMap(one -> one.wellFormed(slot.slot())));
+  }
+
+  /** The same for up to so many slots of its window, from that one on. */
+  static CompletableFuture<List<RawEntry>> entries(World world, SlotId first, int limit) {
+    var found = new CompletableFuture<List<RawEntry>>();
+    Loop.Timer deadline = world.loop().schedule(PATIENCE, () -> found.complete(List.of()));
     whenSealed(
         world,
-        slot,
+        first,
         found,
         window -> {
-          if (isUsed(slot, window)) {
+          if (isUsed(first, window)) {
             world
                 .archive()
-                .entries(window, Windows.indexOf(slot.slot()), 1)
-                .thenAccept(
-                    page ->
-                        found.complete(
-                            page.flatMap(one -> one.entries().getFirst().wellFormed(slot.slot()))));
+                .entries(window, Windows.indexOf(first.slot()), limit)
+                .thenAccept(page -> found.complete(page.map(EntryPage::entries).orElse(List.of())));
           } else {
-            found.complete(Optional.empty());
+            found.complete(List.of());
           }
         });
     return found.whenCompleteAsync((_, _) -> deadline.cancel(), world.loop());

@@ -1,5 +1,8 @@
 package org.tallyway.gateway.doubt;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +12,7 @@ import org.tallyway.gateway.bank.Carriage;
 import org.tallyway.gateway.pay.RefSearch;
 import org.tallyway.gateway.pay.ServedBank;
 import org.tallyway.gateway.pay.World;
+import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -132,11 +136,45 @@ public record SealedDecisions(World world, LogKeys keys) {
                             world.loop()));
   }
 
+  /** Those that can be read now, of some slots of one window, which must be in order. */
+  public CompletableFuture<Map<SlotId, Decision>> readAll(List<SlotId> slots) {
+    SlotId first = slots.getFirst();
+    return Issuance.entries(world, first, (int) (slots.getLast().slot() - first.slot()) + 1)
+        .thenCompose(
+            entries ->
+                entries.isEmpty()
+                    ? CompletableFuture.completedFuture(Map.of())
+                    : keys.from(first)
+                        .thenApplyAsync(
+                            given ->
+                                open(slots, entries, given.map(LockedKeys::keys).orElse(List.of())),
+                            world.loop()));
+  }
+
+  private Map<SlotId, Decision> open(
+      List<SlotId> slots, List<RawEntry> entries, List<Hash> locked) {
+    Map<SlotId, Decision> opened = new HashMap<>();
+    for (SlotId slot : slots) {
+      int at = (int) (slot.slot() - slots.getFirst().slot());
+      if (at < Math.min(entries.size(), locked.size())) {
+        entries
+            .get(at)
+            .wellFormed(slot.slot())
+            .flatMap(entry -> open(entry, locked.get(at)).decision())
+            .ifPresent(decision -> opened.put(slot, decision));
+      }
+    }
+    return opened;
+  }
+
   private Read open(Entry entry, LockedKeys given) {
     if (given.keys().isEmpty()) {
       return new Read(Optional.empty(), Optional.empty());
     }
-    Hash locked = given.keys().getFirst();
+    return open(entry, given.keys().getFirst());
+  }
+
+  private Read open(Entry entry, Hash locked) {
     return world.banks().values().stream()
         .map(ServedBank::key)
         .filter(Objects::nonNull)

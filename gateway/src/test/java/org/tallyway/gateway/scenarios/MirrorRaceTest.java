@@ -15,17 +15,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.gateway.PaymentReply;
+import org.tallyway.client.gateway.PaymentState;
 import org.tallyway.client.gateway.Presented;
 import org.tallyway.gateway.bank.Bank;
+import org.tallyway.gateway.bank.BankNews;
 import org.tallyway.gateway.bank.NewsToLedger;
 import org.tallyway.gateway.bank.keyed.KeyedBank;
 import org.tallyway.gateway.bank.keyed.Standing;
 import org.tallyway.gateway.bank.mirror.Awaited;
 import org.tallyway.gateway.bank.mirror.MirrorProvider;
 import org.tallyway.ledgerapi.LedgerOutcomes;
+import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
@@ -41,6 +45,7 @@ import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.ResultSink;
 import org.tallyway.runtime.json.Json;
+import org.tallyway.spend.Settlement;
 import org.tallyway.spend.SlotState;
 
 /** An old system answers for an id, so it can call an attempt paid that its gateway gives back. */
@@ -62,9 +67,7 @@ class MirrorRaceTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aPayoutIsCalledPaidOnlyIfTheLedgerHasItSo(boolean namesItsAttempt) {
-    side.line(BANK).substitute = this::mirrorOn;
-    IntStream.range(0, PaymentSide.GATEWAYS).forEach(side::startGateway);
-    side.runFor(Duration.ofSeconds(1));
+    start();
     Line first = lines.get(0);
     Line second = lines.get(1);
 
@@ -98,6 +101,43 @@ class MirrorRaceTest {
     assertThat(outcome()).isEqualTo(PaymentOutcome.PAID);
   }
 
+  @Test
+  void aPaymentThatHasReadExecutedStaysSo() {
+    start();
+    var _ = side.send(0, List.of(receipt));
+    side.runFor(Duration.ofMillis(200));
+    lines.get(2).answerAll(paid());
+    assertThat(side.state(receipt)).isEqualTo(PaymentState.Status.EXECUTED);
+
+    lines.get(0).answerAll(new HttpResult.Unknown("timed out"));
+    side.runFor(Duration.ofSeconds(1));
+    assertThat(outcome()).isEqualTo(PaymentOutcome.PAID);
+  }
+
+  @Test
+  void aPersonCanEndWhatTheOldSystemNeverPays() {
+    start();
+    lines.forEach(line -> line.answerAll(answer("pending", 0)));
+    side.pay(0, receipt);
+    side.runFor(Duration.ofMinutes(1));
+    var ruling =
+        new Settlement(SlotId.of(receipt.publicPart()), heldAttempt(), Settlement.Ending.REJECTED);
+
+    CompletableFuture<String> answer =
+        side.on(
+            1,
+            (core, done) ->
+                core.inquiries().rule(ruling, true, "", _ -> done.accept("taken"), done));
+    assertThat(side.clock.await(answer)).isEqualTo("taken");
+    assertThat(outcome()).isEqualTo(PaymentOutcome.REJECTED);
+  }
+
+  private void start() {
+    side.line(BANK).substitute = this::mirrorOn;
+    IntStream.range(0, PaymentSide.GATEWAYS).forEach(side::startGateway);
+    side.runFor(Duration.ofSeconds(1));
+  }
+
   private long heldAttempt() {
     CompletableFuture<Optional<SlotState>> state =
         side.on(
@@ -106,13 +146,17 @@ class MirrorRaceTest {
   }
 
   private PaymentOutcome outcome() {
+    return report().outcome();
+  }
+
+  private PaymentReport report() {
     CompletableFuture<List<PaymentReport>> reports =
         side.on(
             2,
             (core, done) ->
                 LedgerOutcomes.read(
                     core.world().ledger(), List.of(SlotId.of(receipt.publicPart())), done));
-    return side.clock.await(reports).getFirst().outcome();
+    return side.clock.await(reports).getFirst();
   }
 
   private Bank mirrorOn(Loop loop) {
@@ -125,18 +169,45 @@ class MirrorRaceTest {
             line, URI.create("http://old"), BANK, () -> "", Set.of(Kind.PAY), awaited),
         new Standing(
             BANK,
-            news,
+            stoppingBeforeItTells(),
             () -> Double.POSITIVE_INFINITY,
             () -> OptionalLong.of(side.outside.utcMillis()),
             loop.nanoTime()),
         256);
   }
 
+  /** As a gateway that stops before it has told of a return apart from the settlement. */
+  private BankNews stoppingBeforeItTells() {
+    return new BankNews() {
+      @Override
+      public void rejected(String reference, String code, String words) {
+        news.rejected(reference, code, words);
+      }
+
+      @Override
+      public void foundReturned(String reference, Return.Extent extent, String code) {
+        news.foundReturned(reference, extent, code);
+      }
+
+      @Override
+      public void returned(String reference, Return.Extent extent, String code, Runnable heard) {}
+    };
+  }
+
   private HttpResult paid() {
+    return answer("paid", 0);
+  }
+
+  private HttpResult answer(String outcome, long part) {
     return results(
-        "{'id': '%s', 'outcome': 'paid', 'amount_minor': %s, 'currency': '%s', 'account': '%s'}"
+        "{'id': '%s', 'outcome': '%s', 'returned_minor': %s, 'amount_minor': %s, 'currency': '%s', 'account': '%s'}"
             .formatted(
-                decision.id(), decision.amountMinor(), decision.currency(), decision.account()));
+                decision.id(),
+                outcome,
+                part,
+                decision.amountMinor(),
+                decision.currency(),
+                decision.account()));
   }
 
   private static HttpResult results(String items) {

@@ -201,9 +201,11 @@ public final class KeyedBank implements Bank, Resends {
 
   @Override
   public List<String> payerFaults() {
-    return Stream.concat(
+    return Stream.of(
             refusals.describe(loop.nanoTime()).stream(),
-            ReturnFollower.concernOf(standing).stream())
+            ReturnFollower.concernOf(standing).stream(),
+            provider.concern().stream())
+        .flatMap(some -> some)
         .toList();
   }
 
@@ -425,7 +427,10 @@ public final class KeyedBank implements Bank, Resends {
       case Word.Rejected _, Word.Refused _, Word.NoFunds _, Word.Locked _ -> {}
       case Word.KeptFailure _ ->
           troubles.note("repeats its failure over " + reference, loop.nanoTime());
-      case Word.Returned _ -> returns.tellOfReturn(reference);
+      case Word.Returned back -> {
+        standing.news.foundReturned(reference, back.extent(), back.code());
+        returns.tellOfReturn(reference, back);
+      }
       case Word.Denied denied -> troubles.note(denied.why(), loop.nanoTime());
       case Word.Unrecognised(String why) -> {
         if (!reference.equals(NOBODYS.reference())) {

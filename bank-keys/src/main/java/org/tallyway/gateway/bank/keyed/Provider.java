@@ -119,6 +119,11 @@ public interface Provider {
     return false;
   }
 
+  /** What a person must see to, in a sentence that names the bank. Any thread may ask. */
+  default Optional<String> concern() {
+    return Optional.empty();
+  }
+
   /** How many requests {@link #send} makes for it. Each counts against the rate limit. */
   default int requestsToSend(Transfer transfer) {
     return 1;

@@ -97,9 +97,17 @@ final class ReturnFollower {
   }
 
   /** Any of the process's adapters may call. */
-  void tellOfReturn(String reference) {
-    standing.untoldReturns.add(reference);
-    standing.news.returned(reference, () -> standing.untoldReturns.remove(reference));
+  void tellOfReturn(String reference, Word.Returned word) {
+    standing.untoldReturns.put(reference, word);
+    standing.news.returned(
+        reference,
+        word.extent(),
+        word.code(),
+        () -> standing.untoldReturns.remove(reference, word));
+  }
+
+  static Return.Part totalOf(long minor, long paidMinor) {
+    return new Return.Part(Return.Source.BANK, "total", minor, paidMinor);
   }
 
   private void tellOfWhole(Provider.Whole whole, int earlier) {
@@ -108,7 +116,7 @@ final class ReturnFollower {
   }
 
   private void tellOfPart(BankNews.Item item, Provider.Part part) {
-    var total = new Return.Part(Return.Source.BANK, "total", part.minor(), part.paidMinor());
+    Return.Part total = totalOf(part.minor(), part.paidMinor());
     tellOfItem(item, new Placed(part, item.earlier()), total, part.code(), part.id());
   }
 

@@ -5,8 +5,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.DoubleSupplier;
@@ -40,8 +39,8 @@ public final class Standing {
   /** When the provider last gave a list of returns. */
   volatile OptionalLong listedAt = OptionalLong.empty();
 
-  /** The references whose returns a look-up has found, and the ledger has yet to record. */
-  final Set<String> untoldReturns = new ConcurrentSkipListSet<>();
+  /** By reference, the returns that a look-up has found, and the ledger has yet to confirm. */
+  final Map<String, Word.Returned> untoldReturns = new ConcurrentSkipListMap<>();
 
   /**
    * The same for the list's items, and those that are left to a person, with what tells of each.

@@ -2,13 +2,27 @@ package org.tallyway.gateway.bank.keyed;
 
 import java.time.Duration;
 import org.tallyway.gateway.bank.Fault;
+import org.tallyway.ledgerapi.Return;
 
 /** What a provider said to one request. */
 public sealed interface Word {
   record Executed() implements Word {}
 
-  /** It was executed, and the money has come back. */
-  record Returned() implements Word {}
+  /**
+   * It was executed, and some or all of the money has come back.
+   *
+   * @param code the provider's reason, or empty
+   */
+  record Returned(Return.Extent extent, String code) implements Word {
+    public Returned() {
+      this(Return.WHOLE, "");
+    }
+
+    /** {@code minor} is all that has come back, as in a {@link Provider.Part}. */
+    public static Returned inPart(long minor, long paidMinor, String code) {
+      return new Returned(ReturnFollower.totalOf(minor, paidMinor), code);
+    }
+  }
 
   /** It is accepted, and not settled. */
   record Pending() implements Word {}

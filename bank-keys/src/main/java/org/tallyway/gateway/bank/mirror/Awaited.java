@@ -17,9 +17,6 @@ public final class Awaited {
   /** About 30 MB. Beyond that the oldest is forgotten, and read again in its turn. */
   static final int MOST_KEPT = 100_000;
 
-  /** The log serves live payments too. */
-  static final int READS_A_SECOND = 100;
-
   private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long LONGEST_PAUSE_NANOS = Duration.ofMinutes(1).toNanos();
 
@@ -30,12 +27,15 @@ public final class Awaited {
     }
   }
 
+  private record Odd(String why, long atNanos) {}
+
   private record Waiting(Question question, long pauseNanos, long dueNanos) {}
 
   private final Function<String, CompletableFuture<Optional<Decision>>> log;
   private final Map<String, Waiting> byReference = new LinkedHashMap<>();
-  private long readingSinceNanos;
-  private int reads;
+
+  /** By reference, the last answers that could not be read, each with when it came. */
+  private final LinkedHashMap<String, Odd> odd = new LinkedHashMap<>();
 
   /**
    * @param log gives the sealed decision of a reference, or nothing if it cannot be had now
@@ -48,22 +48,12 @@ public final class Awaited {
   CompletableFuture<Optional<Question>> ifDue(String reference, long nowNanos) {
     synchronized (this) {
       Waiting known = byReference.get(reference);
-      if (known != null || !mayRead(nowNanos)) {
+      if (known != null) {
         return CompletableFuture.completedFuture(
-            Optional.ofNullable(known)
-                .filter(its -> nowNanos - its.dueNanos() >= 0)
-                .map(Waiting::question));
+            Optional.of(known.question()).filter(_ -> nowNanos - known.dueNanos() >= 0));
       }
     }
     return log.apply(reference).thenApply(read -> read.map(it -> new Question(reference, it)));
-  }
-
-  private boolean mayRead(long nowNanos) {
-    if (reads == 0 || nowNanos - readingSinceNanos >= SECOND_NANOS) {
-      readingSinceNanos = nowNanos;
-      reads = 0;
-    }
-    return reads++ < READS_A_SECOND;
   }
 
   synchronized void askLater(Question question, long nowNanos) {
@@ -77,5 +67,28 @@ public final class Awaited {
 
   synchronized void forget(Question question) {
     byReference.remove(question.reference());
+  }
+
+  /** {@code fault} is why the answer to a question could not be read, if it could not. */
+  synchronized void noteAnswer(Question question, Optional<String> fault, long nowNanos) {
+    odd.remove(question.reference());
+    fault.ifPresent(why -> odd.put(question.reference(), new Odd(why, nowNanos)));
+    if (odd.size() > MOST_KEPT) {
+      odd.pollFirstEntry();
+    }
+  }
+
+  /** One that is no longer asked about has been ended, by a person or another gateway. */
+  synchronized Optional<String> oddAnswers(long nowNanos) {
+    while (!odd.isEmpty()
+        && nowNanos - odd.firstEntry().getValue().atNanos() > 2 * LONGEST_PAUSE_NANOS) {
+      odd.pollFirstEntry();
+    }
+    return odd.entrySet().stream()
+        .min(Map.Entry.comparingByKey())
+        .map(
+            first ->
+                "%d of its payouts, such as %s: %s"
+                    .formatted(odd.size(), first.getKey(), first.getValue().why()));
   }
 }

@@ -9,12 +9,15 @@ import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.tallyway.csv.Cells;
+import org.tallyway.csv.Columns;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Bank;
 import org.tallyway.gateway.bank.Capacity;
@@ -26,7 +29,9 @@ import org.tallyway.gateway.bank.keyed.KeyedBank;
 import org.tallyway.gateway.bank.keyed.Provider;
 import org.tallyway.gateway.bank.keyed.Word;
 import org.tallyway.gateway.bank.mirror.Awaited.Question;
+import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
@@ -47,11 +52,17 @@ public final class MirrorProvider implements Provider {
   private static final Duration KEY_LIFE = Duration.ofDays(365);
 
   private static final Duration GATHERING = Duration.ofMillis(20);
+  private static final Set<String> OUTCOMES = Set.of("pending", "paid", "rejected", "returned");
+  private static final String PART = "returned_minor";
   private static final Word PENDING = new Word.Pending();
 
   private record Asked(Question question, Consumer<Word> done, Consumer<String> failed) {}
 
+  /** {@code fault} is why one result could not be read, so that its payout waits. */
+  private record Heard(Word word, Optional<String> fault) {}
+
   private final HttpClient http;
+  private final String name;
   private final URI url;
   private final String path;
   private final Supplier<String> token;
@@ -67,6 +78,7 @@ public final class MirrorProvider implements Provider {
       Set<Kind> kinds,
       Awaited awaited) {
     this.http = http;
+    this.name = name;
     this.url = url;
     this.token = token;
     this.awaited = awaited;
@@ -83,6 +95,18 @@ public final class MirrorProvider implements Provider {
   @Override
   public boolean isMirror() {
     return true;
+  }
+
+  @Override
+  public Optional<String> concern() {
+    return awaited
+        .oddAnswers(http.loop().nanoTime())
+        .map(
+            which ->
+                name
+                    + " cannot read the old system's answer for "
+                    + which
+                    + " They wait until you mend its service.");
   }
 
   @Override
@@ -146,7 +170,9 @@ public final class MirrorProvider implements Provider {
     }
   }
 
-  private void tell(Asked asked, Word word) {
+  private void tell(Asked asked, Heard heard) {
+    Word word = heard.word();
+    awaited.noteAnswer(asked.question(), heard.fault(), http.loop().nanoTime());
     if (word.equals(PENDING)) {
       awaited.askLater(asked.question(), http.loop().nanoTime());
     } else {
@@ -170,41 +196,64 @@ public final class MirrorProvider implements Provider {
     out.writeEndObject();
   }
 
-  private static List<Word> wordsIn(JsonValue answer, List<Asked> list) {
+  private static List<Heard> wordsIn(JsonValue answer, List<Asked> list) {
     List<JsonValue> results = answer.get("results").list();
     if (results.size() != list.size()) {
       throw new JsonException("'results' must have one for each payout.");
     }
     return IntStream.range(0, list.size())
-        .mapToObj(at -> wordIn(results.get(at), list.get(at).question()))
+        .mapToObj(at -> heardIn(results.get(at), list.get(at).question()))
         .toList();
+  }
+
+  /** A result under another id puts the whole list in doubt. Any other fault is its own. */
+  private static Heard heardIn(JsonValue result, Question question) {
+    if (!result.text("id").equals(question.id())) {
+      throw new JsonException("'results' must be in the order of the payouts.");
+    }
+    try {
+      return new Heard(wordIn(result, question), Optional.empty());
+    } catch (JsonException unreadable) {
+      return new Heard(PENDING, Optional.of(unreadable.detail()));
+    } catch (InvalidException spoilt) {
+      return new Heard(PENDING, Optional.of("'account' is what a spreadsheet has made of one."));
+    }
   }
 
   /** An outcome of another amount or account is not this decision's, which so stays pending. */
   private static Word wordIn(JsonValue result, Question question) {
-    if (!result.text("id").equals(question.id())) {
-      throw new JsonException("'results' must be in the order of the payouts.");
-    }
     String code = HttpBank.textOrEmpty(result, "code");
-    Word word =
-        switch (result.text("outcome")) {
-          case "pending" -> PENDING;
-          case "paid" -> new Word.Executed();
-          case "returned" -> new Word.Returned();
-          case "rejected" ->
-              Fault.of(code).isThePayees()
-                  ? new Word.Rejected(code, "", true)
-                  : new Word.Rejected(FAILED, code, true);
-          default ->
-              throw new JsonException("'outcome' must be pending, paid, rejected or returned.");
-        };
-    return word.equals(PENDING) || agrees(result, question) ? word : PENDING;
+    String outcome = Columns.key(result.text("outcome"));
+    if (!OUTCOMES.contains(outcome)) {
+      throw new JsonException("'outcome' must be pending, paid, rejected or returned.");
+    } else if (outcome.equals("pending") || !agrees(result, question)) {
+      return PENDING;
+    }
+    return switch (outcome) {
+      case "paid" -> paid(result, question, code);
+      case "returned" -> new Word.Returned(Return.WHOLE, code);
+      default ->
+          Fault.of(code).isThePayees()
+              ? new Word.Rejected(code, "", true)
+              : new Word.Rejected(FAILED, code, true);
+    };
   }
 
+  private static Word paid(JsonValue result, Question question, String code) {
+    long part = result.has(PART) ? result.number(PART) : 0;
+    if (part < 0 || part > question.amountMinor()) {
+      throw new JsonException("'" + PART + "' must be from 0 to 'amount_minor'.");
+    }
+    return part == 0
+        ? new Word.Executed()
+        : Word.Returned.inPart(part, question.amountMinor(), code);
+  }
+
+  /** The service may pass on the cells that {@code import} has read, so they are read alike. */
   private static boolean agrees(JsonValue result, Question question) {
     return result.number("amount_minor") == question.amountMinor()
-        && result.text("currency").equals(question.currency())
-        && result.text("account").replace(" ", "").equalsIgnoreCase(question.account());
+        && Cells.currency(result.text("currency")).equals(question.currency())
+        && Cells.isSameAccount(Cells.account(result.text("account")), question.account());
   }
 
   private <T> void call(

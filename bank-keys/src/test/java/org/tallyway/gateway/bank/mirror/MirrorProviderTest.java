@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.gateway.bank.keyed.Word;
+import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.runtime.http.HttpResult;
@@ -69,12 +70,47 @@ class MirrorProviderTest {
     assertThat(send("a")).containsExactly(new Word.Pending());
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"\"outcome\": \"paid\"", "\"outcome\": \"done\", " + SAME})
-  void anAnswerThatCannotBeReadSettlesNothing(String fields) {
-    old.put("a", fields);
+  @Test
+  void itPassesOnAllThatCameBack() {
+    old.put("part", PAID + ", \"returned_minor\": 30");
+    old.put("none", PAID + ", \"returned_minor\": 0");
+    old.put("coded", "\"outcome\": \"returned\", \"code\": \"AC04\", " + SAME);
 
-    assertThat(send("a")).singleElement().isInstanceOf(Word.NotTaken.class);
+    assertThat(send("part", "none", "coded"))
+        .containsExactly(
+            Word.Returned.inPart(30, 100, ""),
+            new Word.Executed(),
+            new Word.Returned(Return.WHOLE, "AC04"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"EUR>eur", "EUR> EUR ", "de 89>de\u00a089", "de 89>'DE89", "paid>Paid "})
+  void itReadsACellAsAnImportDoes(String change) {
+    old.put("a", PAID.replace(change.split(">", -1)[0], change.split(">", -1)[1]));
+
+    assertThat(send("a")).containsExactly(new Word.Executed());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"outcome\": \"paid\"",
+        "\"outcome\": \"done\", " + SAME,
+        "\"outcome\": null",
+        PAID + ", \"returned_minor\": 101",
+        PAID + ", \"returned_minor\": \"30\"",
+        "\"outcome\": \"paid\", \"amount_minor\": 100, \"currency\": \"EUR\", \"account\": \"1.2E+11\""
+      })
+  void aResultThatCannotBeReadWaitsAloneAndIsNamed(String fields) {
+    old.putAll(Map.of("a", PAID, "odd", fields, "z", PAID));
+
+    assertThat(send("a", "odd", "z"))
+        .containsExactly(new Word.Executed(), new Word.Pending(), new Word.Executed());
+    assertThat(mirror.concern()).get().asString().contains("mirror-old", "1 of", "such as odd");
+    old.put("odd", PAID);
+    clock.runFor(Duration.ofSeconds(2));
+    assertThat(lookUp(mirror, "odd")).containsExactly(new Word.Executed());
+    assertThat(mirror.concern()).isEmpty();
   }
 
   @Test
@@ -101,13 +137,13 @@ class MirrorProviderTest {
   }
 
   @Test
-  void aLargeBacklogIsAskedInListsAndSparesTheLog() {
+  void aLargeBacklogIsAskedInLists() {
     String[] ids = IntStream.range(0, 2500).mapToObj(i -> "p" + i).toArray(String[]::new);
 
     assertThat(send(ids)).hasSize(2500);
     assertThat(http.posts()).hasSize(3);
     assertThat(lookUp(gateway(), ids)).hasSize(2500).containsOnly(new Word.Pending());
-    assertThat(readFromLog).hasSize(Awaited.READS_A_SECOND);
+    assertThat(http.posts()).hasSize(6);
   }
 
   private List<Word> send(String... ids) {

@@ -841,6 +841,22 @@ paths:
       responses:
         "200": {description: A stream of binary records with one result for each payment, content: {application/vnd.tallyway.results: {}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/payments/seen:
+    post:
+      operationId: postPaymentsSeen
+      tags: [gateway]
+      summary: How far the ledger has got, for an order about these slots
+      description: The log makes this call by itself, before it parks, unparks or takes back. A result has no `seen` if its shard is out of reach.
+      security: [gateway: []]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [slots], properties: {slots: {type: array, maxItems: 10000, items: {type: object, required: [lane, slot], properties: {lane: {$ref: "#/components/schemas/Count"}, slot: {$ref: "#/components/schemas/Count"}}}}}}
+            example: {slots: [{lane: 0, slot: 5}]}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {type: object, properties: {seen: {$ref: "#/components/schemas/Seen"}}}}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/payments/park:
     post:
       operationId: postPaymentsPark
@@ -852,7 +868,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [slots], properties: {slots: {type: array, maxItems: 10000, items: {type: object, required: [lane, slot], properties: {lane: {$ref: "#/components/schemas/Count"}, slot: {$ref: "#/components/schemas/Count"}}}}}}
+            schema: {type: object, required: [slots], properties: {seen: {type: array, items: {$ref: "#/components/schemas/Seen"}, description: "A slot that has had the opposite order since is left alone, and its shard's results are `unknown`."}, slots: {type: array, maxItems: 10000, items: {type: object, required: [lane, slot], properties: {lane: {$ref: "#/components/schemas/Count"}, slot: {$ref: "#/components/schemas/Count"}}}}}}
             example: {slots: [{lane: 0, slot: 5}]}
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/PaymentReport"}}}}}}}
@@ -868,7 +884,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [slots], properties: {slots: {type: array, maxItems: 10000, items: {type: object, required: [lane, slot], properties: {lane: {$ref: "#/components/schemas/Count"}, slot: {$ref: "#/components/schemas/Count"}}}}}}
+            schema: {type: object, required: [slots], properties: {seen: {type: array, items: {$ref: "#/components/schemas/Seen"}, description: "A slot that has had the opposite order since is left alone, and its shard's results are `unknown`."}, slots: {type: array, maxItems: 10000, items: {type: object, required: [lane, slot], properties: {lane: {$ref: "#/components/schemas/Count"}, slot: {$ref: "#/components/schemas/Count"}}}}}}
             example: {slots: [{lane: 0, slot: 5}]}
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/PaymentReport"}}}}}}}
@@ -900,7 +916,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [slots], properties: {slots: {type: array, maxItems: 10000, items: {type: object, required: [lane, slot], properties: {lane: {$ref: "#/components/schemas/Count"}, slot: {$ref: "#/components/schemas/Count"}}}}}}
+            schema: {type: object, required: [slots], properties: {seen: {type: array, items: {$ref: "#/components/schemas/Seen"}, description: "A slot that has had the opposite order since is left alone, and its shard's results are `unknown`."}, slots: {type: array, maxItems: 10000, items: {type: object, required: [lane, slot], properties: {lane: {$ref: "#/components/schemas/Count"}, slot: {$ref: "#/components/schemas/Count"}}}}}}
             example: {slots: [{lane: 0, slot: 5}]}
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/PaymentReport"}}}}}}}
@@ -1089,6 +1105,17 @@ paths:
         "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ReturnChanges"}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/returns/{lane}/{slot}:
+    get:
+      operationId: getReturnsByLaneAndSlot
+      tags: [gateway]
+      summary: What has come back of a payment, and the `seen` for an order about that
+      security: [admin: []]
+      parameters:
+        - $ref: "#/components/parameters/Lane"
+        - $ref: "#/components/parameters/Slot"
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: "#/components/schemas/ReturnState"}}}}
+        default: {$ref: "#/components/responses/Problem"}
     post:
       operationId: postReturnsByLaneAndSlot
       tags: [gateway]
@@ -1097,6 +1124,7 @@ paths:
         It changes what statements, look-ups and the feed say of an executed payment. The receipt stays spent.
         The outcome stays `paid` until all of the money is back. Sending the same again changes nothing.
         Unless the answer is `paid` or `returned`, the return does not count yet, so send it again once the payment is settled.
+        Give `seen`, the same with every try. If a bank or a person has said otherwise since, nothing is done and the answer is 409 `conflict`.
       security: [admin: []]
       parameters:
         - $ref: "#/components/parameters/Reason"
@@ -2434,6 +2462,7 @@ components:
       required: [returned]
       properties:
         returned: {type: boolean, description: "False takes back all that was recorded."}
+        seen: {$ref: "#/components/schemas/Seen"}
         unless_undone: {type: boolean, description: "True changes nothing if a return of this payment was ever taken back."}
         bank_code: {type: string}
         part:
@@ -2448,10 +2477,12 @@ components:
             id: {type: string, description: "At most 256 bytes."}
             amount_minor: {type: integer, minimum: 1}
             paid_minor: {type: integer, minimum: 1, description: "The payment's own amount. Another gets 400, and a gateway that cannot read it from the log answers 503."}
+    Seen: {type: string, description: "How far a shard of the ledger had got. It is empty until the upgrade to 0.6.0 is finished."}
     ReturnState:
       type: object
       required: [reference, outcome]
       properties:
+        seen: {$ref: "#/components/schemas/Seen", description: "Only in the answer to a GET."}
         reference: {type: string}
         outcome: {$ref: "#/components/schemas/Outcome"}
         returned_minor: {$ref: "#/components/schemas/Count"}

@@ -275,3 +275,5 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [collector-and-real-banks](collector-and-real-banks.md) | Slow banks made the collector the tail. The first runs with them, and what they missed. |
 | [a-simulator-with-costs](a-simulator-with-costs.md) | Work is charged where a process meets its world, under the real HTTP stack, and how that compares with measured stalls. |
 | [a-file-bank-in-the-simulator](a-file-bank-in-the-simulator.md) | The file adapter's worker is a real thread in lockstep, on a folder that stops between calls. |
+| [orders-say-what-they-saw](orders-say-what-they-saw.md) | Why a late order is compared with the shard's own position. |
+| [grants-outlast-a-site](grants-outlast-a-site.md) | Each grant waits for four board nodes, and what that costs. |

@@ -738,3 +738,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [slow-bank-holds-a-table-with-refs](slow-bank-holds-a-table-with-refs.md) | One slow bank held up a table with refs |
 | [a-mirror-is-not-a-bank](a-mirror-is-not-a-bank.md) | A mirror barred reissues, lost returns and stalled on one odd row |
 | [an-import-was-not-whole](an-import-was-not-whole.md) | An import said that it was whole, or left a paid id free |
+| [last-slot-halts-a-shard](last-slot-halts-a-shard.md) | One call with the greatest slot halted a shard for good |
+| [site-snapshot-pays-twice](site-snapshot-pays-twice.md) | A shard and its watches went back together, and paid twice |
+| [order-confirmed-with-no-copy](order-confirmed-with-no-copy.md) | An order was confirmed that no watch could give back |
+| [cold-leaders-used-up-the-eras](cold-leaders-used-up-the-eras.md) | Cold leaders used up a shard's eras |
+| [stale-notes-counted-as-still](stale-notes-counted-as-still.md) | A note that was out of reach counted as still |
+| [late-order-undid-a-newer-one](late-order-undid-a-newer-one.md) | A late order at a gateway undid a newer one |
+| [new-leader-knew-no-gateways](new-leader-knew-no-gateways.md) | A new leader of the ledger let differing gateways send |

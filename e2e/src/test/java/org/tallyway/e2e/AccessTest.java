@@ -71,7 +71,7 @@ class AccessTest {
                   Role.LEDGER,
                   RAFT + "ledger.pinsAndVoters ledger.warmLives ledger.seekers ledger.reachesBoard",
                   Role.GATEWAY,
-                  "group.caller ledger.leads ledger.serves ledger.rivals ledger.present ledger.unattended ledger.disown ledger.park ledger.unpark ledger.recall ledger.takeBack ledger.freezes ledger.recordAct ledger.acts ledger.settle ledger.look ledger.handOvers ledger.doubts ledger.pending ledger.notPending ledger.atBank ledger.share ledger.grounds ledger.enrol ledger.borrowPlace ledger.giveBackPlace ledger.borrowRate ledger.depart ledger.executeLate ledger.retell ledger.attend ledger.return ledger.returns ledger.returnChanges ledger.facts ledger.returnsRead ledger.pinsAndVoters ledger.reports ledger.fullReports",
+                  "group.caller ledger.leads ledger.serves ledger.rivals ledger.present ledger.unattended ledger.disown ledger.park ledger.unpark ledger.recall ledger.takeBack ledger.seen ledger.slotOrder ledger.returnOrder ledger.introduce ledger.enrolling ledger.freezes ledger.recordAct ledger.acts ledger.settle ledger.look ledger.handOvers ledger.doubts ledger.pending ledger.notPending ledger.atBank ledger.share ledger.grounds ledger.enrol ledger.borrowPlace ledger.giveBackPlace ledger.borrowRate ledger.depart ledger.executeLate ledger.retell ledger.attend ledger.return ledger.returns ledger.returnChanges ledger.facts ledger.returnsRead ledger.pinsAndVoters ledger.reports ledger.fullReports",
                   Role.WATCH,
                   "ledger.leads ledger.beginCheck ledger.receipts ledger.finishCheck ledger.strays ledger.straysChecked ledger.reports ledger.fullReports ledger.witness ledger.keepOrders ledger.pinning"));
 

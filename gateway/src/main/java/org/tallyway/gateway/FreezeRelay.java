@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.tallyway.gateway.bank.ClockReading;
 import org.tallyway.ledgerapi.FreezeOrder;
 import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.ledgerapi.LedgerApi;
@@ -20,6 +21,12 @@ import org.tallyway.runtime.flow.Countdown;
 public final class FreezeRelay {
   /** To hear the shards, to give each what the others had, and to meet a change made meanwhile. */
   private static final int ROUNDS = 3;
+
+  /**
+   * A shard resumes at least 16 s after its last freeze was confirmed. So another's word that it is
+   * whole, if it is younger than this, is from after every freeze that a resumption has lost.
+   */
+  private static final long VOUCHED_NANOS = Duration.ofSeconds(8).toNanos();
 
   private final Loop loop;
   private final LedgerApi ledger;
@@ -48,6 +55,7 @@ public final class FreezeRelay {
       Lack mends, String countFor, int shards, int roundsLeft, Consumer<FreezeOrder.Answer> done) {
     var offer = new ShardFreezes.Offer(known, mends, countFor);
 
+    ClockReading askedAt = ClockReading.on(loop);
     List<ShardFreezes> answers = new ArrayList<>();
     Runnable answered =
         Countdown.of(
@@ -60,7 +68,14 @@ public final class FreezeRelay {
               }
               boolean alike = answers.stream().allMatch(answer -> answer.freezes().covers(known));
               if ((anyLacks || !alike) && roundsLeft > 1) {
-                round(mendedBy(answers, shards), countFor, shards, roundsLeft - 1, done);
+                boolean vouched =
+                    anyLacks && ClockReading.on(loop).nanosSince(askedAt) < VOUCHED_NANOS;
+                round(
+                    vouched ? mendedBy(answers, shards) : Lack.NONE,
+                    countFor,
+                    shards,
+                    roundsLeft - 1,
+                    done);
                 return;
               }
               done.accept(

@@ -21,7 +21,8 @@ public record Gateway(
     Inquiries inquiries,
     Settler settler,
     OwnSends sends,
-    FreezeRelay freezes) {
+    FreezeRelay freezes,
+    LateOrders orders) {
   /**
    * @param paymentsUnderWay shared by the cores of one process
    * @param rejections shared by those and its banks' adapters
@@ -36,7 +37,8 @@ public record Gateway(
         new Inquiries(world, settler),
         settler,
         sends,
-        new FreezeRelay(world.loop(), world.ledger()));
+        new FreezeRelay(world.loop(), world.ledger()),
+        new LateOrders(world.loop(), world.ledger()));
   }
 
   /**

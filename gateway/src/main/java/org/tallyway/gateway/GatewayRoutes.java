@@ -2,8 +2,10 @@ package org.tallyway.gateway;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,6 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.gateway.PaymentState;
@@ -21,7 +24,6 @@ import org.tallyway.client.gateway.ReportJson;
 import org.tallyway.client.gateway.ReturnChanges;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.client.payout.Priority;
-import org.tallyway.gateway.doubt.AmountCheck;
 import org.tallyway.gateway.doubt.CurrentStatus;
 import org.tallyway.gateway.doubt.DoubtPage;
 import org.tallyway.gateway.doubt.FactFeed;
@@ -42,7 +44,8 @@ import org.tallyway.ledgerapi.FrameAnswer;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.LedgerOutcomes;
-import org.tallyway.ledgerapi.Return;
+import org.tallyway.ledgerapi.Seen;
+import org.tallyway.ledgerapi.SlotOrder;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.genesis.Genesis;
@@ -86,6 +89,23 @@ public final class GatewayRoutes {
           (out, report) -> {
             out.writeStartObject();
             ReportJson.writeFields(out, report);
+            out.writeEndObject();
+          });
+
+  private static final ListRequest.Form<SlotId, PaymentReport> ORDERS =
+      new ListRequest.Form<>(
+          "slots", Set.of(Seen.FIELD), OUTCOMES.reader(), OUTCOMES.invalid(), OUTCOMES.writer());
+
+  private static final ListRequest.Form<SlotId, Optional<String>> SEEN =
+      new ListRequest.Form<>(
+          "slots",
+          OUTCOMES.reader(),
+          (_, _) -> Optional.empty(),
+          (out, seen) -> {
+            out.writeStartObject();
+            if (seen.isPresent()) {
+              out.writeStringField(Seen.FIELD, seen.get());
+            }
             out.writeEndObject();
           });
 
@@ -137,15 +157,21 @@ public final class GatewayRoutes {
     routes.get("/v1/payments/{lane}/{slot}", Access.TOKEN, call -> atSlot(call, this::state));
     routes.post("/v1/payments/outcomes", Access.TOKEN, this::outcomes);
     routes.post("/v1/payments/follow", Access.TOKEN, this::follow);
-    routes.post("/v1/payments/park", Access.TOKEN, call -> park(call, true));
-    routes.post("/v1/payments/unpark", Access.TOKEN, call -> park(call, false));
+    routes.post(Seen.PATH, Access.TOKEN, this::seen);
+    routes.post("/v1/payments/park", Access.TOKEN, call -> order(call, SlotOrder.Kind.PARK));
+    routes.post("/v1/payments/unpark", Access.TOKEN, call -> order(call, SlotOrder.Kind.UNPARK));
     routes.post("/v1/payments/recall", Access.TOKEN, this::recall);
-    routes.post("/v1/payments/take-back", Access.TOKEN, this::takeBack);
+    routes.post(
+        "/v1/payments/take-back", Access.TOKEN, call -> order(call, SlotOrder.Kind.TAKE_BACK));
     routes.get("/v1/banks", Access.TOKEN, this::banks);
     routes
         .taking("lane", "slot", "end")
         .get("/v1/banks/{bank}/payments", Access.TOKEN, this::handOvers);
     routes.taking("lane", "slot").get(ReturnState.PATH, Access.TOKEN, this::returns);
+    routes.get(
+        ReturnState.PATH + "/{lane}/{slot}",
+        Access.ADMIN,
+        call -> atSlot(call, (_, slot) -> ReturnRoute.show(call, slot, core(call))));
     routes.taking("lane", "after").get(ReturnChanges.PATH, Access.TOKEN, this::returnChanges);
     routes.taking("lane", "after", "patient").get(FactPage.PATH, Access.TOKEN, this::facts);
     routes.taking("at_bank", "lane", "slot").get("/v1/doubts", Access.TOKEN, this::doubts);
@@ -272,21 +298,61 @@ public final class GatewayRoutes {
         .accept(call);
   }
 
-  private void park(Exchange call, boolean parked) {
-    LedgerApi ledger = core(call).world().ledger();
-    OUTCOMES
-        .handler((slots, done) -> LedgerOutcomes.readOnceParked(ledger, slots, parked, done))
-        .accept(call);
+  private void seen(Exchange call) {
+    SEEN.handler(core(call).orders()::seenOf).accept(call);
+  }
+
+  private void order(Exchange call, SlotOrder.Kind kind) {
+    World world = core(call).world();
+    ListRequest<SlotId, PaymentReport> request = ORDERS.read(call);
+    JsonValue seen = request.option(Seen.FIELD);
+    LateOrders.Arrival arrival =
+        core(call)
+            .orders()
+            .arrival(
+                seen.isPresent() ? seen.list().stream().map(Seen::read).toList() : List.of(),
+                call::isAbandoned);
+    LedgerOutcomes.FirstStep order = (shard, own, done) -> arrival.order(kind, shard, own, done);
+    ofReserved(
+        world,
+        request,
+        (slots, done) -> {
+          if (kind == SlotOrder.Kind.TAKE_BACK) {
+            Recalls.withdraw(world, slots, order, done);
+          } else {
+            LedgerOutcomes.read(world.ledger(), slots, order, done);
+          }
+        });
   }
 
   private void recall(Exchange call) {
     World world = core(call).world();
-    OUTCOMES.handler((slots, done) -> Recalls.recall(world, slots, done)).accept(call);
+    ofReserved(world, OUTCOMES.read(call), (slots, done) -> Recalls.recall(world, slots, done));
   }
 
-  private void takeBack(Exchange call) {
-    World world = core(call).world();
-    OUTCOMES.handler((slots, done) -> Recalls.takeBack(world, slots, done)).accept(call);
+  /**
+   * A slot far beyond the board's windows is unknown, or the ledger would keep its order for ever.
+   */
+  private static void ofReserved(
+      World world,
+      ListRequest<SlotId, PaymentReport> request,
+      BiConsumer<List<SlotId>, Consumer<List<PaymentReport>>> service) {
+    List<SlotId> slots = request.items();
+    int[] places =
+        IntStream.range(0, slots.size())
+            .filter(i -> world.ledger().isSureOf(slots.get(i)))
+            .toArray();
+    var all = new ArrayList<>(Collections.nCopies(slots.size(), PaymentReport.UNKNOWN));
+    if (places.length == 0) {
+      request.respond(all);
+      return;
+    }
+    service.accept(
+        Arrays.stream(places).mapToObj(slots::get).toList(),
+        reports -> {
+          IntStream.range(0, places.length).forEach(i -> all.set(places[i], reports.get(i)));
+          request.respond(all);
+        });
   }
 
   private void banks(Exchange call) {
@@ -432,51 +498,17 @@ public final class GatewayRoutes {
                     gone,
                     state -> answer(call, state.map(known -> known::writeFields)),
                     declined);
+    // A ruling names its attempt, but all that rollbacks have made the ledger forget are alike.
+    if (core(call).orders().arrival(List.of(), call::isAbandoned).mayBeLate()) {
+      throw Problem.unavailable("This gateway has just stood still. Send the ruling again.");
+    }
     var sealed = new SealedDecisions(core(call).world(), logKeys);
     controls.recordThen(
         call, "rule", slot, () -> sealed.asRuled(ruling, overruleBank, apply, declined));
   }
 
   private void returned(Exchange call, SlotId slot) {
-    Return word = Return.read(slot, call.json());
-    if (word.extent() instanceof Return.Part part) {
-      LedgerOutcomes.read(
-          core(call).world().ledger(),
-          List.of(slot),
-          reports -> recordPart(call, word, part, reports.getFirst()));
-    } else {
-      record(call, word);
-    }
-  }
-
-  /** A slot that was not paid may have no amount to check. */
-  private void recordPart(Exchange call, Return word, Return.Part part, PaymentReport before) {
-    switch (before.outcome()) {
-      case NOT_SENT, REJECTED, CANCELLED -> answer(call, word, Optional.of(before));
-      case UNKNOWN, AT_BANK, IN_DOUBT, PAID, RETURNED, RECORDED ->
-          new AmountCheck(core(call).world(), logKeys)
-              .of(word.slot(), part.paidMinor())
-              .thenAccept(
-                  objection ->
-                      objection.ifPresentOrElse(
-                          problem -> call.respond(problem.response()), () -> record(call, word)));
-    }
-  }
-
-  private void record(Exchange call, Return word) {
-    Gateway core = core(call);
-    Runnable tell =
-        () -> core.world().ledger().returned(word, report -> answer(call, word, report));
-    controls.recordThen(
-        call,
-        "record_return",
-        word.slot(),
-        () -> core.inquiries().afterAnyExecution(word.slot(), tell));
-  }
-
-  private void answer(Exchange call, Return word, Optional<PaymentReport> report) {
-    String reference = word.slot().reference(core(call).world().genesis());
-    answer(call, report.map(its -> new ReturnState(reference, its)::writeFields));
+    new ReturnRoute(call, slot, core(call), controls, logKeys).serve();
   }
 
   private static void answer(Exchange call, Optional<Json.Fields> fields) {

@@ -20,6 +20,9 @@ class FreezeRelayTest {
   /** Each shard's. */
   private final List<Lack> lacks = new ArrayList<>(List.of(Lack.RESUMED, Lack.RESUMED));
 
+  /** Runs after the last shard has answered, and before the gateway reads that. */
+  private Runnable onceAnswered = () -> {};
+
   @Test
   void neitherTheLogsWordNorItsSilenceEndsALedgersDoubtOfItsFreezes() {
     var clock = new SimulatedClock();
@@ -47,6 +50,22 @@ class FreezeRelayTest {
     assertThat(partial).containsExactly(false);
   }
 
+  @Test
+  void itsWordFromBeforeAStandstillOfTheGatewayDoesNot() {
+    lacks.set(1, Lack.NONE);
+    var clock = new SimulatedClock();
+    var relay = new FreezeRelay(clock.newLoop(), shards());
+    onceAnswered =
+        () -> {
+          clock.runFor(Duration.ofSeconds(20));
+          lacks.set(1, Lack.RESUMED);
+        };
+
+    relay.relay(Freezes.NONE, "", _ -> {});
+
+    assertThat(lacks).containsOnly(Lack.RESUMED);
+  }
+
   /** The relay makes only one of the ledger's calls. */
   @SuppressWarnings("unchecked")
   private LedgerApi shards() {
@@ -61,6 +80,9 @@ class FreezeRelayTest {
                   lacks.set(shard, Lack.NONE);
                 }
                 Lack lack = lacks.get(shard);
+                if (shard == 1) {
+                  onceAnswered.run();
+                }
                 ((Consumer<Optional<ShardFreezes>>) given[2])
                     .accept(
                         Optional.of(

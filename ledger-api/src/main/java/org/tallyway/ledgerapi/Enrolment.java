@@ -74,8 +74,19 @@ public record Enrolment(
    * @param differing those that have another setup for the bank
    * @param otherRails by which they serve the bank
    * @param fileBanks the banks that they serve by files
+   * @param hearingMillis how long ago the shard resumed from an old disk, and so may have missed
+   *     what a gateway said
    */
-  public record Running(List<String> differing, List<Long> otherRails, List<String> fileBanks) {}
+  public record Running(
+      List<String> differing, List<Long> otherRails, List<String> fileBanks, long hearingMillis) {
+    public Running(List<String> differing, List<Long> otherRails, List<String> fileBanks) {
+      this(differing, otherRails, fileBanks, Decoder.MAX_NUMBER);
+    }
+
+    Running after(long millis) {
+      return new Running(differing, otherRails, fileBanks, millis);
+    }
+  }
 
   @Override
   public void encode(Encoder out) {

@@ -122,6 +122,18 @@ public interface LedgerApi extends OutcomeReader {
    */
   void takeBack(int shard, List<SlotId> slots, Consumer<Boolean> done);
 
+  /** How far the shard has got, for the next two calls. Only once the upgrade is finished. */
+  void seen(int shard, Consumer<Optional<Seen>> done);
+
+  /**
+   * Parks, unparks or takes back each slot that no later order has turned the other way. Says
+   * whether that was all of them, and is durable.
+   */
+  void order(SlotOrder order, Consumer<Boolean> done);
+
+  /** Like {@link #returned}, unless the payment's return has had a later word. */
+  void orderReturn(ReturnOrder order, Consumer<Optional<ReturnOrder.Answer>> done);
+
   /** Adds these freezes to the shard's, even while it grants nothing. */
   void freezes(int shard, ShardFreezes.Offer offer, Consumer<Optional<ShardFreezes>> done);
 

@@ -3,7 +3,10 @@ package org.tallyway.ledgerapi;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -21,6 +24,7 @@ import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Node;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.rpc.LeaderCalls;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.rpc.RpcMethod;
@@ -40,15 +44,23 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
    */
   private static final Duration BUSY_LEADER_WAIT = Deadlines.STANDARD.grantLife();
 
-  /** The calls, and their connections, which are used on {@code home} only. */
-  private record Shards(Loop home, PerShard<LeaderCalls> calls) {
+  /**
+   * The calls, and their connections, which are used on {@code home} only.
+   *
+   * @param introductions by shard, for all of this process's loops
+   */
+  private record Shards(
+      Loop home,
+      PerShard<LeaderCalls> calls,
+      Map<Integer, CompletableFuture<Optional<Seen>>> introductions) {
     Shards(Rpc rpc, Loop home, IntFunction<List<String>> replicasOf, RpcMethod leads) {
       this(
           home,
           new PerShard<>(
               shard ->
                   new LeaderCalls(
-                      home, rpc, () -> replicasOf.apply(shard), leads, BUSY_LEADER_WAIT)));
+                      home, rpc, () -> replicasOf.apply(shard), leads, BUSY_LEADER_WAIT)),
+          new ConcurrentHashMap<>());
     }
 
     void use(int shard, Consumer<LeaderCalls> use) {
@@ -306,6 +318,37 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   }
 
   @Override
+  public void seen(int shard, Consumer<Optional<Seen>> done) {
+    call(shard, LedgerMethods.SEEN, LedgerWire.DONE.encode(true), Seen.FORMAT, done);
+  }
+
+  @Override
+  public void order(SlotOrder order, Consumer<Boolean> done) {
+    call(
+        order.seen().shard(),
+        LedgerMethods.SLOT_ORDER,
+        order.toBytes(),
+        LedgerWire.YES_OR_NO,
+        reply -> done.accept(reply.orElse(false)));
+  }
+
+  @Override
+  public void orderReturn(ReturnOrder order, Consumer<Optional<ReturnOrder.Answer>> done) {
+    boolean isSure = isSureOf(order.word().slot());
+    call(
+        order.seen().shard(),
+        LedgerMethods.RETURN_ORDER,
+        order.toBytes(),
+        ReturnOrder.Answer.FORMAT,
+        reply ->
+            done.accept(
+                reply.map(
+                    said ->
+                        new ReturnOrder.Answer(
+                            believed(said.report(), isSure), said.overtaken()))));
+  }
+
+  @Override
   public void freezes(int shard, ShardFreezes.Offer offer, Consumer<Optional<ShardFreezes>> done) {
     call(shard, LedgerMethods.FREEZES, offer.toBytes(), ShardFreezes.FORMAT, done);
   }
@@ -353,12 +396,63 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
   @Override
   public void enrol(
       int shard, List<Enrolment> banks, Consumer<Optional<List<Enrolment.Answer>>> done) {
-    call(
-        shard,
-        LedgerMethods.ENROL,
-        LedgerWire.ENROLMENTS.encode(banks),
-        LedgerWire.ENROLMENT_ANSWERS,
-        done);
+    if (SameRelease.isFinished()) {
+      enrolOnceIntroduced(shard, banks, true, done);
+    } else {
+      call(
+          shard,
+          LedgerMethods.ENROL,
+          LedgerWire.ENROLMENTS.encode(banks),
+          LedgerWire.ENROLMENT_ANSWERS,
+          done);
+    }
+  }
+
+  private void enrolOnceIntroduced(
+      int shard,
+      List<Enrolment> banks,
+      boolean mayRepeat,
+      Consumer<Optional<List<Enrolment.Answer>>> done) {
+    CompletableFuture<Optional<Seen>> introduction = introduction(shard);
+    Runnable forget = () -> shards.introductions().remove(shard, introduction);
+    Consumer<Enrolling.Reply> answered =
+        reply -> {
+          if (!reply.overtaken()) {
+            done.accept(Optional.of(reply.withHearing()));
+            return;
+          }
+          forget.run();
+          if (mayRepeat) {
+            enrolOnceIntroduced(shard, banks, false, done);
+          } else {
+            done.accept(Optional.empty());
+          }
+        };
+    Consumer<Optional<Seen>> introduced =
+        seen -> {
+          if (seen.isEmpty()) {
+            forget.run();
+            done.accept(Optional.empty());
+            return;
+          }
+          call(
+              shard,
+              LedgerMethods.ENROLLING,
+              new Enrolling(seen.get(), banks).toBytes(),
+              Enrolling.Reply.FORMAT,
+              reply -> reply.ifPresentOrElse(answered, () -> done.accept(Optional.empty())));
+        };
+    var _ = introduction.thenAccept(seen -> loop.execute(() -> introduced.accept(seen)));
+  }
+
+  private CompletableFuture<Optional<Seen>> introduction(int shard) {
+    var own = new CompletableFuture<Optional<Seen>>();
+    CompletableFuture<Optional<Seen>> earlier = shards.introductions().putIfAbsent(shard, own);
+    if (earlier != null) {
+      return earlier;
+    }
+    call(shard, LedgerMethods.INTRODUCE, LedgerWire.DONE.encode(true), Seen.FORMAT, own::complete);
+    return own;
   }
 
   @Override

@@ -47,6 +47,20 @@ public final class LedgerMethods {
   public static final RpcMethod RETURNS_READ = RpcMethod.of("ledger.returnsRead", Role.GATEWAY);
   public static final RpcMethod RETELL = RpcMethod.of("ledger.retell", Role.GATEWAY);
   public static final RpcMethod ENROL = RpcMethod.of("ledger.enrol", Role.GATEWAY);
+
+  /**
+   * The first of these may be called only once the upgrade is finished. The others take its reply.
+   */
+  public static final RpcMethod SEEN = RpcMethod.of("ledger.seen", Role.GATEWAY);
+
+  public static final RpcMethod SLOT_ORDER = RpcMethod.of("ledger.slotOrder", Role.GATEWAY);
+  public static final RpcMethod RETURN_ORDER = RpcMethod.of("ledger.returnOrder", Role.GATEWAY);
+
+  /** The same for these two. */
+  public static final RpcMethod INTRODUCE = RpcMethod.of("ledger.introduce", Role.GATEWAY);
+
+  public static final RpcMethod ENROLLING = RpcMethod.of("ledger.enrolling", Role.GATEWAY);
+
   public static final RpcMethod BORROW_PLACE = RpcMethod.of("ledger.borrowPlace", Role.GATEWAY);
   public static final RpcMethod GIVE_BACK_PLACE =
       RpcMethod.of("ledger.giveBackPlace", Role.GATEWAY);

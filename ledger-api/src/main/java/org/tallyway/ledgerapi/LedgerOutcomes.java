@@ -27,12 +27,6 @@ public final class LedgerOutcomes {
     read(ledger, slots, (_, _, ready) -> ready.accept(true), done);
   }
 
-  /** The same, once the slots are {@linkplain LedgerApi#park parked}, or no longer are. */
-  public static void readOnceParked(
-      LedgerApi ledger, List<SlotId> slots, boolean parked, Consumer<List<PaymentReport>> done) {
-    read(ledger, slots, (shard, own, ready) -> ledger.park(shard, own, parked, ready), done);
-  }
-
   /** The same, once each shard has taken a first step. */
   public static void read(
       LedgerApi ledger, List<SlotId> slots, FirstStep first, Consumer<List<PaymentReport>> done) {

@@ -173,9 +173,7 @@ public final class LedgerWire {
     for (int from = 0, to; from < slots.size(); from = to) {
       SlotId first = slots.get(from);
       to = from + 1;
-      while (to < slots.size()
-          && slots.get(to).lane() == first.lane()
-          && slots.get(to).slot() == first.slot() + to - from) {
+      while (to < slots.size() && slots.get(to).follows(slots.get(to - 1))) {
         to++;
       }
       out.put(first).number(to - from - 1L);

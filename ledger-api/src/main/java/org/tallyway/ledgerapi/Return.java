@@ -216,7 +216,8 @@ public record Return(
 
   /** Refuses what makes no sense with a {@link JsonException}. */
   public static Return read(SlotId slot, JsonValue json) {
-    JsonValue body = json.only(Set.of(RETURNED, PART, UNLESS_UNDONE, ReportJson.BANK_CODE));
+    JsonValue body =
+        json.only(Set.of(RETURNED, PART, UNLESS_UNDONE, ReportJson.BANK_CODE, Seen.FIELD));
     if (body.bool(RETURNED)) {
       return new Return(
           slot,

@@ -76,6 +76,7 @@ final class BoardNotes {
   private List<Keeper> keepers = List.of();
   private List<String> names = List.of();
   private long takenByEnough;
+  private long takenByMost;
 
   BoardNotes(
       Ledger.Shard shard, Ledger.World world, Lease lease, Stillness stillness, Runnable answered) {
@@ -93,6 +94,7 @@ final class BoardNotes {
     keepers = List.of();
     names = List.of();
     takenByEnough = 0;
+    takenByMost = 0;
   }
 
   /** A node with no note may have lost its disk, so it counts only towards a larger number. */
@@ -120,6 +122,11 @@ final class BoardNotes {
     return takenByEnough;
   }
 
+  /** The last that a cold shard hears of from at least one node that took it, or zero. */
+  long indexAtMost() {
+    return takenByMost;
+  }
+
   /** Whether so many nodes have this leader's entry that no rival can gather enough notes. */
   boolean barRivalsBy(long index) {
     return indexAt(Genesis.QUORUM) >= index;
@@ -127,8 +134,15 @@ final class BoardNotes {
 
   /** Whether a note that was offered now would soon be taken by enough. */
   boolean areTaken() {
-    return keepers.stream().filter(keeper -> keeper.takenIndex > 0 && !keeper.failed).count()
-        >= ENOUGH;
+    return takers() >= ENOUGH;
+  }
+
+  boolean areTakenByMost() {
+    return takers() >= Genesis.QUORUM;
+  }
+
+  private long takers() {
+    return keepers.stream().filter(keeper -> keeper.takenIndex > 0 && !keeper.failed).count();
   }
 
   /** When the last mark that enough nodes took was offered. */
@@ -247,6 +261,7 @@ final class BoardNotes {
       keeper.takenIndex = index;
       keeper.takenOfferedAt = keeper.askedAt;
       takenByEnough = Math.max(takenByEnough, indexAt(ENOUGH));
+      takenByMost = Math.max(takenByMost, indexAt(Genesis.QUORUM));
     }
     answered.run();
   }

@@ -177,6 +177,15 @@ final class BoardRecord {
     return notesCount() ? notes.index() : 0;
   }
 
+  /** How far most of the nodes have synced a note, or zero. */
+  long notedByMostIndex() {
+    return notesCount() ? notes.indexAtMost() : 0;
+  }
+
+  boolean mostTakeNotes() {
+    return notesCount() && notes.areTakenByMost();
+  }
+
   boolean takesNotes() {
     return notesCount() && notes.areTaken();
   }
@@ -215,12 +224,11 @@ final class BoardRecord {
    * Call it often on a leader.
    *
    * @param sure the latest mark that may be given out, if any may
-   * @param wantedIndex an entry for which somebody waits for the board, or zero
+   * @param wantedIndex an entry for which somebody waits for a block, or zero
+   * @param wantedOfNotes the same for the nodes' notes
    */
-  void review(History own, Optional<Mark> sure, long wantedIndex) {
-    if (held != null && held.keepsMarks()) {
-      notes.review(own, sure, this::noteOf, wantedIndex, lacksResumption(own));
-    }
+  void review(History own, Optional<Mark> sure, long wantedIndex, long wantedOfNotes) {
+    reviewNotes(own, sure, Math.max(wantedIndex, wantedOfNotes));
     if (poll.isBusy()) {
       return;
     }
@@ -234,6 +242,12 @@ final class BoardRecord {
       if (index >= indexIn(own) && (due || indexIn(own) < Math.min(index, wantedIndex))) {
         offer(held.mark().map(GroupMark::serial).orElse(0L) + 1, sure.get());
       }
+    }
+  }
+
+  void reviewNotes(History own, Optional<Mark> sure, long wantedIndex) {
+    if (held != null && held.keepsMarks()) {
+      notes.review(own, sure, this::noteOf, wantedIndex, lacksResumption(own));
     }
   }
 

@@ -2,7 +2,9 @@ package org.tallyway.ledger;
 
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.tallyway.ledger.store.BankRegister;
 import org.tallyway.ledgerapi.LedgerWire;
+import org.tallyway.ledgerapi.Seen;
 import org.tallyway.protocol.decision.RecordCipher;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
@@ -81,11 +83,31 @@ record Command(Type type, byte[] body) implements Wire {
     /** The leader's own, before it resumes: links that a watch has given back. */
     STAGE_ORDERS,
     /** The leader's own, as it resumes. */
-    REPLAY_ORDERS
+    REPLAY_ORDERS,
+
+    /** This one and all after it are written only once the upgrade to 0.6.0 is finished. */
+    BEGIN_LAST_WORDS,
+    SLOT_ORDER,
+    RETURN_ORDER,
+    INTRODUCE,
+    ENROL_IF_NEWEST,
+
+    /** The leader's own, like the next. */
+    FORGET_GATEWAYS,
+    ORDERS_COPIED
   }
 
   static Command beginEra(RandomGenerator random) {
-    return new Command(Type.BEGIN_ERA, new Encoder().u8(VERSION).i64(random.nextLong()).toArray());
+    return beginEra(random.nextLong());
+  }
+
+  static Command beginEra(long id) {
+    return new Command(Type.BEGIN_ERA, new Encoder().u8(VERSION).i64(id).toArray());
+  }
+
+  static Command enrolIfNewest(BankRegister.Entry entry, Seen seen) {
+    return new Command(
+        Type.ENROL_IF_NEWEST, new Encoder().u8(VERSION).put(entry).put(seen).toArray());
   }
 
   static Command beginOrders() {
@@ -98,6 +120,10 @@ record Command(Type type, byte[] body) implements Wire {
 
   static Command closeFacts(long utcMs) {
     return new Command(Type.CLOSE_FACTS, new Encoder().u8(VERSION).i64(utcMs).toArray());
+  }
+
+  static Command ordersCopied(long links) {
+    return new Command(Type.ORDERS_COPIED, new Encoder().u8(VERSION).i64(links).toArray());
   }
 
   static Command numberReturns() {
@@ -124,7 +150,7 @@ record Command(Type type, byte[] body) implements Wire {
 
   /** The command as a disk may have it. */
   Command withAmountsHidden(RecordCipher cipher) {
-    return type == Type.RETURN || type == Type.RECORD_ACT
+    return type == Type.RETURN || type == Type.RETURN_ORDER || type == Type.RECORD_ACT
         ? new Command(Type.ENCRYPTED, cipher.encrypt(0, RecordCipher.padded(toBytes())))
         : this;
   }

@@ -20,6 +20,10 @@ final class GuardWords {
           + Stillness.NEEDED.toSeconds()
           + " s, since another copy of it may be paying. Read the reserved windows again, and repeat the order.";
 
+  static final String CANNOT_SEE_OTHER_COPIES =
+      "A board below level 4 cannot show whether another copy of the shard is paying. Stop every"
+          + " other copy for good, and repeat this with --force.";
+
   private GuardWords() {}
 
   /** Takes one of the texts that say what it waits for. */
@@ -87,8 +91,8 @@ final class GuardWords {
     return "No pinned watch witnesses ledger shard "
         + shard
         + (boardStandsIn
-            ? ", so each payment waits for a block of the board."
-            : ", so it grants no payment, and cancellations stay in doubt.")
-        + " Start one.";
+            ? ", so each payment waits for a block of the board"
+            : ", so it grants no payment")
+        + ", and no freeze or cancellation is confirmed. Start one.";
   }
 }

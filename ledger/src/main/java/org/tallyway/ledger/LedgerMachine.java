@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.tallyway.ledger.rules.Checking;
@@ -19,6 +18,8 @@ import org.tallyway.ledger.rules.Replaying;
 import org.tallyway.ledger.rules.Reporting;
 import org.tallyway.ledger.rules.Sourcing;
 import org.tallyway.ledger.rules.Spending;
+import org.tallyway.ledger.rules.Stopping;
+import org.tallyway.ledger.rules.Witnessing;
 import org.tallyway.ledger.store.BankRegister;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.EncryptedAmounts;
@@ -36,10 +37,13 @@ import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.ledgerapi.Mark;
 import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.Return;
+import org.tallyway.ledgerapi.ReturnOrder;
 import org.tallyway.ledgerapi.ReturnsRead;
+import org.tallyway.ledgerapi.Seen;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.ledgerapi.Sharing;
+import org.tallyway.ledgerapi.SlotOrder;
 import org.tallyway.protocol.amendment.ShardMap;
 import org.tallyway.protocol.decision.RecordCipher;
 import org.tallyway.protocol.payment.Run;
@@ -71,16 +75,14 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
   private final FactListing facts;
   private final Earmarking earmarking;
   private final Departing departing;
+  private final Stopping stopping;
   private final Sourcing sourcing;
   private final OrderLink.Cipher ofOrders;
   private final Replaying replaying;
   private Optional<StoreScrub> scrub = Optional.empty();
 
-  /**
-   * @param witnessed whether the witnesses have seen the entry with this index
-   */
   LedgerMachine(
-      Ledger.Shard shard, KeyValue files, Loop loop, Executor background, LongPredicate witnessed) {
+      Ledger.Shard shard, KeyValue files, Loop loop, Executor background, Witnessing witnessed) {
     this.shard = shard.number();
     cipher = shard.cipher();
     foundingMap = ShardMap.of(shard.heard().get().founded());
@@ -92,6 +94,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
     facts = new FactListing(store, spending, witnessed);
     checking = new Checking(store);
     departing = new Departing(store, spending);
+    stopping = new Stopping(store, spending, departing);
     sourcing = new Sourcing(store, openClaims);
     earmarking = new Earmarking(store, loop::nanoTime);
     reporting = new Reporting(store, spending, openClaims);
@@ -110,6 +113,10 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
   /** An added shard holds nothing until its log has a map that deals it slots. */
   ShardMap shardMap() {
     return store.grownMap().orElse(foundingMap);
+  }
+
+  Seen seen() {
+    return new Seen(shard, store.history().generation(), store.appliedIndex());
   }
 
   Spending spending() {
@@ -205,10 +212,22 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
               yield announcing(told.words(), retell(told));
             }
             case DISOWN -> done(sourcing::disown, LedgerWire.DISOWNING.decode(body));
-            case PARK -> park(LedgerWire.SLOTS.decode(body), true);
-            case RECALL -> recall(LedgerWire.SLOTS.decode(body));
-            case TAKE_BACK -> takeBack(LedgerWire.SLOTS.decode(body));
-            case UNPARK -> park(LedgerWire.SLOTS.decode(body), false);
+            case PARK -> obey(SlotOrder.Kind.PARK, body);
+            case UNPARK -> obey(SlotOrder.Kind.UNPARK, body);
+            case TAKE_BACK -> obey(SlotOrder.Kind.TAKE_BACK, body);
+            case RECALL -> done(stopping::recall, own(LedgerWire.SLOTS.decode(body)));
+            case BEGIN_LAST_WORDS ->
+                done(_ -> store.lastWords().begin(), LedgerWire.DONE.decode(body));
+            case SLOT_ORDER -> obey(Decoder.parse(body, SlotOrder::decode));
+            case RETURN_ORDER -> returned(Decoder.parse(body, ReturnOrder::decode));
+            case INTRODUCE ->
+                done(
+                    all -> all.forEach(store.gateways()::introduce), LedgerWire.NAMES.decode(body));
+            case ENROL_IF_NEWEST ->
+                Decoder.parse(body, in -> enrol(BankRegister.Entry.decode(in), Seen.decode(in)));
+            case FORGET_GATEWAYS -> done(store.gateways()::forget, LedgerWire.NAMES.decode(body));
+            case ORDERS_COPIED ->
+                done(store.orders()::noteCopied, Decoder.parse(body, Decoder::i64));
             case ENROL -> done(sourcing::enrol, Decoder.parse(body, BankRegister.Entry::decode));
             case BARE_ENROL ->
                 done(store.banks()::record, Decoder.parse(body, BankRegister.Entry::decode));
@@ -282,19 +301,17 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
     return () -> LedgerWire.FILES.encode(departing.record(departures));
   }
 
-  private Supplier<byte[]> park(List<SlotId> slots, boolean parked) {
-    slots.forEach(slot -> InvalidException.require(holds(slot.run()), "wrong shard"));
-    return done(all -> all.forEach(slot -> store.parked().set(slot, parked)), slots);
+  private Supplier<byte[]> obey(SlotOrder.Kind kind, byte[] slots) {
+    return done(all -> stopping.obey(kind, all), own(LedgerWire.SLOTS.decode(slots)));
   }
 
-  private Supplier<byte[]> recall(List<SlotId> slots) {
-    slots.forEach(slot -> InvalidException.require(holds(slot.run()), "wrong shard"));
-    return done(all -> all.forEach(spending::recall), slots);
+  private Supplier<byte[]> obey(SlotOrder order) {
+    var _ = own(order.slots());
+    return () -> LedgerWire.YES_OR_NO.encode(stopping.obey(order));
   }
 
-  private Supplier<byte[]> takeBack(List<SlotId> slots) {
-    slots.forEach(slot -> InvalidException.require(holds(slot.run()), "wrong shard"));
-    return done(all -> all.forEach(departing::wantBack), slots);
+  private Supplier<byte[]> enrol(BankRegister.Entry entry, Seen seen) {
+    return () -> LedgerWire.YES_OR_NO.encode(sourcing.enrol(entry, seen));
   }
 
   private Supplier<byte[]> announcing(List<LateExecution> words, Supplier<byte[]> taking) {
@@ -319,6 +336,11 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
     return () -> LedgerWire.NUMBER.encode(spending.retell(told));
   }
 
+  private List<SlotId> own(List<SlotId> slots) {
+    slots.forEach(slot -> InvalidException.require(holds(slot.run()), "wrong shard"));
+    return slots;
+  }
+
   private Return own(Return word) {
     InvalidException.require(holds(word.slot().run()), "wrong shard");
     return word;
@@ -326,6 +348,11 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
 
   private Supplier<byte[]> returned(Return word) {
     return () -> LedgerWire.REPORT.encode(reporting.record(word));
+  }
+
+  private Supplier<byte[]> returned(ReturnOrder order) {
+    var _ = own(order.word());
+    return () -> ReturnOrder.Answer.FORMAT.encode(reporting.record(order));
   }
 
   private static <T> Supplier<byte[]> done(Consumer<T> rule, T request) {

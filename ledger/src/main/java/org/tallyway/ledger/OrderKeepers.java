@@ -81,6 +81,36 @@ final class OrderKeepers {
     }
   }
 
+  /** The chain's first so many links. It only grows. */
+  private final class Prefix {
+    long links;
+
+    /** The index of the next link, once it has been looked up. */
+    private long nextIndex;
+
+    boolean isWhole() {
+      return links >= chain.get().count();
+    }
+
+    void growTo(long more) {
+      if (more > links) {
+        links = more;
+        nextIndex = 0;
+      }
+    }
+
+    /** The last entry that has no further link. */
+    long lastIndex() {
+      if (isWhole()) {
+        return Long.MAX_VALUE;
+      }
+      if (nextIndex == 0) {
+        nextIndex = chain.get().indexOf(links + 1);
+      }
+      return nextIndex - 1;
+    }
+  }
+
   private record Waiting(RpcRequest request, long after) {}
 
   private final Loop loop;
@@ -89,10 +119,8 @@ final class OrderKeepers {
   private final Guard guard;
   private final Map<String, Copy> copies = new TreeMap<>();
   private final List<Waiting> waiting = new ArrayList<>();
-  private long kept;
-
-  /** The index of the link after {@link #kept}, once it has been looked up. */
-  private long unkeptIndex;
+  private final Prefix kept = new Prefix();
+  private final Prefix copied = new Prefix();
 
   /** How many links there were when the watches had last caught up. */
   private long owed;
@@ -193,27 +221,31 @@ final class OrderKeepers {
    * @param counted by the board
    */
   long keptIndex(Roster roster, long counted) {
-    OrderChain own = chain.get();
-    if (kept < own.count()) {
-      long now = Math.max(counted, keptByTwo(roster, false));
-      if (now > kept) {
-        kept = now;
-        unkeptIndex = 0;
-      }
+    if (!kept.isWhole()) {
+      kept.growTo(Math.max(counted, keptByTwo(roster, false)));
     }
-    if (kept >= own.count()) {
-      return Long.MAX_VALUE;
+    return kept.lastIndex();
+  }
+
+  /** How many links some watch has synced. The board's count would not give them back. */
+  long linksCopied() {
+    if (!copied.isWhole()) {
+      copied.growTo(chain.get().copied());
+      copies.values().forEach(copy -> copied.growTo(copy.shared.number()));
     }
-    if (unkeptIndex == 0) {
-      unkeptIndex = own.indexOf(kept + 1);
-    }
-    return unkeptIndex - 1;
+    return copied.links;
+  }
+
+  /** The last entry whose links are all among those. */
+  long copiedIndex() {
+    var _ = linksCopied();
+    return copied.lastIndex();
   }
 
   /** The entry that the board should record at once, since the watches are late, or zero. */
   long wantedOfTheBoard(Roster roster) {
     long count = chain.get().count();
-    if (kept >= count) {
+    if (kept.isWhole()) {
       owed = 0;
       return 0;
     }

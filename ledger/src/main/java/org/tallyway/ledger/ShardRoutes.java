@@ -64,6 +64,9 @@ public record ShardRoutes(Ledger ledger, IntSupplier lanes) {
       respond(call, before);
       return;
     }
+    if (!evenIfServing && ledger.guard().cannotSeeOtherCopies()) {
+      throw new Problem(409, "conflict", GuardWords.CANNOT_SEE_OTHER_COPIES);
+    }
     String reason = Act.reasonInQuery(call);
     OptionalLong still = ledger.guard().stillSince();
     if (still.isEmpty()

@@ -23,13 +23,19 @@ final class Stillness {
   /** A resumption that the board has not taken by then is void, and can be ordered again. */
   private static final Duration TIME_TO_RECORD = Duration.ofSeconds(30);
 
+  /**
+   * An older reading says nothing of now. It is well under {@link #NEEDED}, so that no note can
+   * have changed and come to rest again unseen.
+   */
+  private static final Duration FRESH = Duration.ofSeconds(10);
+
   /** No board node has this name. */
   private static final String BLOCK = "";
 
   /** It held this value from {@code since} until at least {@code until}. */
   private record Reading(Object value, long since, long until) {
-    boolean isStill() {
-      return until - since >= NEEDED.toNanos();
+    boolean isStill(long now) {
+      return until - since >= NEEDED.toNanos() && now - until < FRESH.toNanos();
     }
   }
 
@@ -59,14 +65,14 @@ final class Stillness {
   /** Empty while another copy may hold a lease. A copy that runs again changes the value. */
   OptionalLong since(boolean notesCount) {
     Reading block = readings.get(BLOCK);
-    if (block == null || !block.isStill()) {
+    if (block == null || !block.isStill(loop.nanoTime())) {
       return OptionalLong.empty();
     }
     if (!notesCount) {
       return OptionalLong.of(block.since());
     }
     return readings.entrySet().stream()
-        .filter(each -> !each.getKey().equals(BLOCK) && each.getValue().isStill())
+        .filter(each -> !each.getKey().equals(BLOCK) && each.getValue().isStill(loop.nanoTime()))
         .mapToLong(each -> Math.max(each.getValue().since(), block.since()))
         .sorted()
         .skip(Genesis.QUORUM - 1L)
@@ -78,7 +84,7 @@ final class Stillness {
     resumedAt = loop.nanoTime();
     atResumption =
         readings.entrySet().stream()
-            .filter(each -> each.getValue().isStill())
+            .filter(each -> each.getValue().isStill(resumedAt))
             .collect(Collectors.toMap(Map.Entry::getKey, each -> each.getValue().value()));
   }
 

@@ -142,14 +142,20 @@ class BoardNotesTest extends WitnessedShard {
   }
 
   @Test
-  void whileBlocksAndWatchesKeepUpEachNodeIsAskedOnceInTenSeconds() {
+  void whileBlocksAndWatchesKeepUpEachNodeIsAskedOnceForAGrantOrInTenSeconds() {
     board.behindUntil = Long.MIN_VALUE;
     int before = board.noteCalls;
+    int blocks = board.writes;
     for (int slot = 0; slot < 200; slot++) {
       assertThat(claim(slot)).isEqualTo(GRANTED);
       clock.runFor(Duration.ofMillis(100));
     }
 
+    assertThat(board.noteCalls - before).isEqualTo(200 * NAMES.size());
+    assertThat(board.writes - blocks).as("no block is hurried").isLessThanOrEqualTo(21);
+
+    before = board.noteCalls;
+    clock.runFor(Duration.ofSeconds(21));
     assertThat(board.noteCalls - before).isBetween(2 * NAMES.size(), 3 * NAMES.size());
   }
 

@@ -377,7 +377,7 @@ class KeptOrdersTest extends WitnessedShard {
   }
 
   @Test
-  void watchesThatKeepNoOrdersStopNoPaymentAndLeaveTheCountingToTheBoard() {
+  void watchesThatKeepNoOrdersStopNoPaymentAndConfirmNoOrderThoughTheBoardCountsIt() {
     pinned.forEach(this::startWatchOfRelease040);
     pause();
     board.behindUntil = Long.MAX_VALUE;
@@ -387,13 +387,17 @@ class KeptOrdersTest extends WitnessedShard {
     board.behindUntil = Long.MIN_VALUE;
     pause();
     int writes = board.writes;
-    assertThat(cancel(3)).isEqualTo(CANCELLED);
+    assertThat(cancel(3)).isEqualTo(UNWITNESSED);
     assertThat(board.writes).isGreaterThan(writes);
 
     assertThat(rollBackAndResume().bool("may_lack_cancellations")).isTrue();
     ruleNotExecuted(1);
-    assertThat(claim(1)).isEqualTo(CANCELLED);
+    assertThat(claim(1)).isEqualTo(UNWITNESSED);
     assertThat(claim(LATER_SLOT)).isEqualTo(GRANTED);
+
+    startWatch("east", disk("east"));
+    pause();
+    assertThat(claim(1)).isEqualTo(CANCELLED);
   }
 
   /** The last block is older than the snapshots, so only notes know that an order followed. */

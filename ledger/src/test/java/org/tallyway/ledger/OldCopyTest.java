@@ -112,6 +112,19 @@ class OldCopyTest extends WitnessedShard {
   }
 
   @Test
+  void notEvenIfEachOfThoseLeadersTakesAnOrder() {
+    startOnAnOldCopyThatHearsNobody();
+
+    for (int i = 0; i < 4096 + MANY; i++) {
+      elect();
+      shardLoop.execute(() -> leader().admin().trustReturns("checked", _ -> {}));
+      clock.runFor(Duration.ofMillis(20));
+    }
+
+    assertFoundOut();
+  }
+
+  @Test
   void norDoEntriesThatItsLeaderHadNeverCommitted() {
     MemoryGroup old = group.copy(outside);
     for (int i = 0; i < MANY; i++) {

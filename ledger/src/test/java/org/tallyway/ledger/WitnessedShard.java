@@ -130,6 +130,7 @@ abstract class WitnessedShard {
     down.remove("west");
     assertThat(claim(slot)).isEqualTo(GRANTED);
     down.add("west");
+    REPLICAS.forEach(network::loseRequestsTo);
     startWatch("west", westBefore);
   }
 

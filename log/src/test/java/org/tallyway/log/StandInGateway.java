@@ -26,6 +26,7 @@ import org.tallyway.ledgerapi.FreezeOrder;
 import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.LedgerActs;
+import org.tallyway.ledgerapi.Seen;
 import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.log.link.GatewayLink;
 import org.tallyway.log.link.Gateways;
@@ -186,6 +187,15 @@ final class StandInGateway {
         yield reportsOn(
             request, ((Consumer<Long>) followed::add).andThen(followedTogether.getLast()::add));
       }
+      case Seen.PATH ->
+          Json.list(
+              "results",
+              Json.parse(request.body()).get("slots").list(),
+              (out, _) -> {
+                out.writeStartObject();
+                out.writeStringField(Seen.FIELD, new Seen(0, 0, 1).text());
+                out.writeEndObject();
+              });
       case "/v1/payments/park" -> reportsOn(request, parked::add);
       case "/v1/payments/recall" -> reportsOn(request, this::recall);
       case "/v1/payments/take-back" -> reportsOn(request, this::takeBack);

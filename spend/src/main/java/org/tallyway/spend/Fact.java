@@ -9,6 +9,7 @@ import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 
 /**
@@ -100,11 +101,18 @@ public record Fact(long number, long utcMs, Run run, BitSet offsets, Kind kind, 
     out.choice(kind).optional(Optional.of(detail).filter(its -> !its.equals(Detail.NONE)));
   }
 
+  private static Run decodeRun(Decoder in) {
+    var run = new Run(Genesis.decodeLane(in), in.number());
+    InvalidException.require(
+        run.number() <= Decoder.MAX_NUMBER / Run.SLOTS, "there is no such run");
+    return run;
+  }
+
   public static Fact decode(Decoder in) {
     return new Fact(
         in.number(),
         in.number(),
-        new Run(Genesis.decodeLane(in), in.number()),
+        decodeRun(in),
         Offsets.decode(in),
         in.choice(KINDS),
         in.optional(Detail::decode).orElse(Detail.NONE));

@@ -27,11 +27,14 @@ import org.tallyway.ledgerapi.RateLoan;
 import org.tallyway.ledgerapi.Retelling;
 import org.tallyway.ledgerapi.Return;
 import org.tallyway.ledgerapi.ReturnList;
+import org.tallyway.ledgerapi.ReturnOrder;
 import org.tallyway.ledgerapi.ReturnsRead;
 import org.tallyway.ledgerapi.Rival;
+import org.tallyway.ledgerapi.Seen;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.ledgerapi.ShardFacts;
 import org.tallyway.ledgerapi.ShardFreezes;
+import org.tallyway.ledgerapi.SlotOrder;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
@@ -136,6 +139,21 @@ final class PaperLedger implements LedgerApi {
 
   @Override
   public void takeBack(int shard, List<SlotId> slots, Consumer<Boolean> done) {
+    throw new UnsupportedOperationException("only gateways call this");
+  }
+
+  @Override
+  public void seen(int shard, Consumer<Optional<Seen>> done) {
+    throw new UnsupportedOperationException("only gateways call this");
+  }
+
+  @Override
+  public void order(SlotOrder order, Consumer<Boolean> done) {
+    throw new UnsupportedOperationException("only gateways call this");
+  }
+
+  @Override
+  public void orderReturn(ReturnOrder order, Consumer<Optional<ReturnOrder.Answer>> done) {
     throw new UnsupportedOperationException("only gateways call this");
   }
 

@@ -18,6 +18,7 @@ import org.tallyway.gateway.doubt.Ruling;
 import org.tallyway.ledgerapi.FactPage;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.Return;
+import org.tallyway.ledgerapi.Seen;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Decoder;
@@ -145,12 +146,34 @@ public final class GatewayQueries {
    * token.
    */
   public ReturnState returned(Return word) {
-    byte[] body = Json.object(word::writeFields);
+    String seen = seenOf(word.slot());
+    byte[] body =
+        Json.object(
+            out -> {
+              word.writeFields(out);
+              if (!seen.isEmpty()) {
+                out.writeStringField(Seen.FIELD, seen);
+              }
+            });
     return ReturnState.read(
         ask(
             gateway ->
                 Request.post(
                     gateway, ReturnState.PATH + path(word.slot()) + reasonQuery, body, TIMEOUT)));
+  }
+
+  /** Empty text unless the gateways compare orders, as they do once the upgrade is finished. */
+  private String seenOf(SlotId slot) {
+    try {
+      return ask(gateway -> Request.get(gateway, ReturnState.PATH + path(slot), TIMEOUT))
+          .text(Seen.FIELD);
+    } catch (Problem refused) {
+      // A gateway of release 0.5.0 has no such route.
+      if (refused.status() == 404 || refused.status() == 405) {
+        return "";
+      }
+      throw refused;
+    }
   }
 
   private JsonValue ask(Function<URI, Request> request) {

@@ -1,5 +1,7 @@
 package org.tallyway.client.archive;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
 import java.util.List;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.json.Json;
@@ -9,14 +11,13 @@ public final class SlotList {
   private SlotList() {}
 
   public static byte[] json(List<SlotId> slots) {
-    return Json.list(
-        "slots",
-        slots,
-        (out, slot) -> {
-          out.writeStartObject();
-          out.writeNumberField("lane", slot.lane());
-          out.writeNumberField("slot", slot.slot());
-          out.writeEndObject();
-        });
+    return Json.list("slots", slots, SlotList::write);
+  }
+
+  public static void write(JsonGenerator out, SlotId slot) throws IOException {
+    out.writeStartObject();
+    out.writeNumberField("lane", slot.lane());
+    out.writeNumberField("slot", slot.slot());
+    out.writeEndObject();
   }
 }

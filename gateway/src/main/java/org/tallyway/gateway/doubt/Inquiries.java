@@ -554,7 +554,10 @@ public final class Inquiries {
         held,
         declined,
         answer -> {
-          if (answer.running().otherRails().stream()
+          if (!world.enrolments().knowsAll(answer)) {
+            declined.accept(
+                "The ledger has just resumed, and has yet to hear which gateways run. Repeat this in a moment.");
+          } else if (answer.running().otherRails().stream()
               .noneMatch(rail -> number.isFor(rail, reference))) {
             record.run();
           } else {

@@ -20,12 +20,8 @@ public final class Recalls {
     withdraw(world, slots, world.ledger()::recall, done);
   }
 
-  /** The same, but those that it stops are unsent again, and may still be paid. */
-  public static void takeBack(World world, List<SlotId> slots, Consumer<List<PaymentReport>> done) {
-    withdraw(world, slots, world.ledger()::takeBack, done);
-  }
-
-  private static void withdraw(
+  /** The same after any order that lets held attempts be withdrawn, such as to take them back. */
+  public static void withdraw(
       World world,
       List<SlotId> slots,
       LedgerOutcomes.FirstStep order,

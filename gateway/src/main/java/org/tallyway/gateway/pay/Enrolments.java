@@ -11,11 +11,13 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.PerShard;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.rpc.LeaderCalls;
 import org.tallyway.spend.AttemptNumber;
 
 /**
@@ -46,7 +48,7 @@ public final class Enrolments {
   /**
    * A bank that takes files through a directory that this gateway does not have.
    *
-   * @param served whether a running gateway has it
+   * @param served whether a running gateway may have it
    */
   public record Unseen(String bank, boolean served) {}
 
@@ -113,8 +115,22 @@ public final class Enrolments {
   private List<Unseen> unseen(Enrolment.Answer answer) {
     return answer.recorded().fileBanks().stream()
         .filter(name -> !servesByFiles(name))
-        .map(name -> new Unseen(name, answer.running().fileBanks().contains(name)))
+        .map(
+            name ->
+                new Unseen(name, !knowsAll(answer) || answer.running().fileBanks().contains(name)))
         .toList();
+  }
+
+  /**
+   * Whether every running gateway has had time to enrol since the shard resumed from an old disk.
+   */
+  public boolean knowsAll(Enrolment.Answer answer) {
+    return answer.running().hearingMillis() > period().plus(LeaderCalls.PATIENCE).toMillis();
+  }
+
+  private Duration period() {
+    return SHORTEST_PERIOD.multipliedBy(
+        Math.max(1, Math.ceilDiv(gateways.get().size(), CALLS_PER_SHORTEST_PERIOD)));
   }
 
   /** Asks a shard what it knows of a bank now. */
@@ -165,8 +181,7 @@ public final class Enrolments {
     for (int shard = 0; shard < ledger.shards(); shard++) {
       renew(shard, _ -> {});
     }
-    int periods = Math.max(1, Math.ceilDiv(gateways.get().size(), CALLS_PER_SHORTEST_PERIOD));
-    Duration period = SHORTEST_PERIOD.multipliedBy(periods);
+    Duration period = period();
     for (int step = 1; step < HASTE; step++) {
       loop.schedule(period.multipliedBy(step).dividedBy(HASTE), this::renewWhereOthersWait);
     }
@@ -189,13 +204,19 @@ public final class Enrolments {
     for (int i = 0; i < own.size(); i++) {
       Enrolment.Answer answer = answers.get(i);
       shard.last = Optional.of(answer);
+      Said before = shard.banks.get(own.get(i).bank());
+      Stream<String> unheard =
+          before == null || knowsAll(answer) ? Stream.empty() : before.differing().stream();
       shard.banks.put(
           own.get(i).bank(),
           new Said(
               own.get(i).rail(),
               own.get(i).setup(),
               answer.recorded().waitingForSeal().stream().filter(listed::contains).toList(),
-              answer.running().differing().stream().filter(listed::contains).toList(),
+              Stream.concat(answer.running().differing().stream(), unheard)
+                  .distinct()
+                  .filter(listed::contains)
+                  .toList(),
               answer));
     }
     for (ServedBank bank : banks.values()) {

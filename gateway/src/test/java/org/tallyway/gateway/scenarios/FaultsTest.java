@@ -271,7 +271,10 @@ class FaultsTest {
   private PaymentReport takeBack() {
     List<SlotId> slots = List.of(SlotId.of(receipt.publicPart()));
     CompletableFuture<List<PaymentReport>> reports =
-        side.on(1, (core, done) -> Recalls.takeBack(core.world(), slots, done));
+        side.on(
+            1,
+            (core, done) ->
+                Recalls.withdraw(core.world(), slots, core.world().ledger()::takeBack, done));
     return side.clock.await(reports).getFirst();
   }
 
@@ -319,7 +322,11 @@ class FaultsTest {
         side.on(
             1,
             (core, done) ->
-                LedgerOutcomes.readOnceParked(core.world().ledger(), slots, parked, done));
+                LedgerOutcomes.read(
+                    core.world().ledger(),
+                    slots,
+                    (shard, own, ready) -> core.world().ledger().park(shard, own, parked, ready),
+                    done));
     return side.clock.await(reports).getFirst().outcome();
   }
 

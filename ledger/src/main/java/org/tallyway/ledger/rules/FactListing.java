@@ -3,7 +3,6 @@ package org.tallyway.ledger.rules;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.LongPredicate;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.Facts;
 import org.tallyway.ledger.store.StoredSlot;
@@ -17,10 +16,8 @@ import org.tallyway.spend.OutcomeRule;
 /**
  * Gives out the shard's facts. It stops before any that the witnesses have not seen, since a
  * rollback could take those away unnoticed and give their numbers to others.
- *
- * @param witnessed whether the witnesses have seen the entry with this index
  */
-public record FactListing(ClaimStore store, Spending spending, LongPredicate witnessed) {
+public record FactListing(ClaimStore store, Spending spending, Witnessing witnessed) {
   /** Few enough that a listing does not hold up the claims behind it. */
   private static final int IN_PAGE = 512;
 
@@ -37,7 +34,7 @@ public record FactListing(ClaimStore store, Spending spending, LongPredicate wit
             query.lane(),
             query.after(),
             closed -> {
-              if (!witnessed.test(closed.index())) {
+              if (!isWitnessed(closed)) {
                 return false;
               }
               records.add(closed);
@@ -52,6 +49,12 @@ public record FactListing(ClaimStore store, Spending spending, LongPredicate wit
         read.stream().map(this::lessDoubted).filter(fact -> !fact.offsets().isEmpty()).toList(),
         records.isEmpty() ? query.after() : records.getLast().end(),
         read.size() >= IN_PAGE);
+  }
+
+  private boolean isWitnessed(Facts.Closed closed) {
+    return closed.facts().stream().anyMatch(fact -> fact.kind() == Fact.Kind.CANCELLED)
+        ? witnessed.coversOrders(closed.index())
+        : witnessed.covers(closed.index());
   }
 
   private List<Fact> oldChanges(ShardFacts.Query query) {

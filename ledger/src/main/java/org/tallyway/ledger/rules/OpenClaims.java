@@ -25,6 +25,7 @@ import org.tallyway.ledgerapi.HeldAttempt;
 import org.tallyway.ledgerapi.ShardFreezes;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.spend.AttemptNumber;
 import org.tallyway.spend.ClaimState;
 import org.tallyway.spend.OpenClaim;
@@ -115,6 +116,13 @@ public final class OpenClaims {
     resumedAt = OptionalLong.of(now);
     pendingByBank.values().forEach(pending -> pending.makeAllDue(now));
     looks.clear();
+  }
+
+  /** The greatest number if this replica has seen no resumption. */
+  public long millisSinceResumed() {
+    return resumedAt.isEmpty()
+        ? Decoder.MAX_NUMBER
+        : TimeUnit.NANOSECONDS.toMillis(nanoTime.getAsLong() - resumedAt.getAsLong());
   }
 
   private long undisturbedMillis(WholeClaim claim, long now) {

@@ -1,7 +1,6 @@
 package org.tallyway.ledger.rules;
 
 import java.util.LinkedHashMap;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.protocol.crypto.Hash;
@@ -21,13 +20,13 @@ final class Refusals {
   private record Refused(SlotId slot, @Nullable Hash leaf) {}
 
   private final ClaimStore store;
-  private final LongPredicate witnessed;
+  private final Witnessing witnessed;
   private final LinkedHashMap<Refused, Long> indexes = new LinkedHashMap<>();
 
   /** No ending that {@link #indexes} lacks came later than this. */
   private long floor;
 
-  Refusals(ClaimStore store, LongPredicate witnessed) {
+  Refusals(ClaimStore store, Witnessing witnessed) {
     this.store = store;
     this.witnessed = witnessed;
     floor = store.appliedIndex();
@@ -54,11 +53,13 @@ final class Refusals {
 
   /** Whether a reader may be told that a rival's claim shuts this leaf out. */
   boolean mayTellShutOut(SlotId slot, Hash leaf) {
-    return witnessed.test(firstIndexOf(new Refused(slot, leaf), store.appliedIndex()));
+    return witnessed.covers(firstIndexOf(new Refused(slot, leaf), store.appliedIndex()));
   }
 
   private SlotState onceWitnessed(long index, SlotState state) {
-    return witnessed.test(index) ? state : new SlotState.Unwitnessed();
+    boolean isOrder = state.equals(new SlotState.Settled(Fate.CANCELLED));
+    boolean seen = isOrder ? witnessed.coversOrders(index) : witnessed.covers(index);
+    return seen ? state : new SlotState.Unwitnessed();
   }
 
   /** The entry's own index may be higher, but no mark lies between the two. */

@@ -14,6 +14,7 @@ import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 
 /**
@@ -65,10 +66,14 @@ public record Replaying(ClaimStore store, Spending spending, OrderLink.Cipher ci
 
   private List<OrderLink> open(Page page) {
     var links = new ArrayList<OrderLink>();
-    for (Bytes link : page.links()) {
-      links.add(cipher.open(page.after() + links.size() + 1, link));
+    try {
+      for (Bytes link : page.links()) {
+        links.add(cipher.open(page.after() + links.size() + 1, link));
+      }
+      return links;
+    } catch (InvalidException notThisShards) {
+      return List.of();
     }
-    return links;
   }
 
   private void replay(OrderResult result, Finding found) {

@@ -6,11 +6,13 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ledger.store.ClaimStore;
+import org.tallyway.ledger.store.LastWords;
 import org.tallyway.ledger.store.Page;
 import org.tallyway.ledger.store.WholeClaim;
 import org.tallyway.ledgerapi.HandOvers;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.Return;
+import org.tallyway.ledgerapi.ReturnOrder;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.Fate;
@@ -73,6 +75,21 @@ public final class Reporting {
     if (isExecuted(word.slot()) && isOfItsBank(word)) {
       store.returns().record(word);
     }
+    return reportAfter(word);
+  }
+
+  /** The same, unless the payment's return has had a word that the sender had not seen. */
+  public ReturnOrder.Answer record(ReturnOrder order) {
+    Return word = order.word();
+    List<SlotId> slot = List.of(word.slot());
+    if (store.lastWords().silentSince(order.seen(), LastWords.Subject.RETURN, slot).equals(slot)) {
+      return new ReturnOrder.Answer(record(word), false);
+    }
+    return new ReturnOrder.Answer(
+        reportAfter(word), isExecuted(word.slot()) && !store.returns().agreesWith(word));
+  }
+
+  private PaymentReport reportAfter(Return word) {
     PaymentReport report =
         report(new OutcomeQuery(word.slot(), Optional.empty()), store.returns().reader());
     return word.bank().isEmpty() ? unlessDoubted(word.slot(), report) : report;

@@ -7,12 +7,13 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.tallyway.ledger.store.BankRegister;
 import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.spend.AttemptNumber;
 
 /**
- * How each running gateway has its banks set up. No claim's safety rests on this, so it is neither
- * replicated nor stored, and a gateway that is gone soon holds up no other.
+ * How each running gateway has its banks set up, as one leader has heard or inherited it. A gateway
+ * that is gone soon holds up no other.
  */
 public final class Setups {
   /** Longer than even 300 gateways take between two enrolments. */
@@ -24,6 +25,19 @@ public final class Setups {
 
   /** Until anything changes. Hundreds of gateways ask the same, and each answer reads them all. */
   private final Map<Enrolment, Enrolment.Running> answers = new HashMap<>();
+
+  /** Takes these for running, since their silence so far may be the shard's own. */
+  public void inherit(List<BankRegister.Entry> recorded, long now) {
+    if (!recorded.isEmpty()) {
+      gateways.clear();
+      recorded.forEach(entry -> hear(entry.gateway(), entry.banks(), now));
+    }
+  }
+
+  public boolean isRunning(String gateway, long now) {
+    Heard heard = gateways.get(gateway);
+    return heard != null && now - heard.at() <= REMEMBERED_NANOS;
+  }
 
   public void hear(String gateway, List<Enrolment> banks, long now) {
     boolean anyGone = gateways.values().removeIf(heard -> now - heard.at() > REMEMBERED_NANOS);

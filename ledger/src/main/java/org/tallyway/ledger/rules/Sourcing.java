@@ -10,6 +10,7 @@ import org.tallyway.ledger.store.WholeClaim;
 import org.tallyway.ledgerapi.Disowning;
 import org.tallyway.ledgerapi.Enrolment;
 import org.tallyway.ledgerapi.HeldAttempt;
+import org.tallyway.ledgerapi.Seen;
 import org.tallyway.protocol.payment.Run;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.spend.AttemptNumber;
@@ -60,6 +61,16 @@ public final class Sourcing {
       }
     }
     store.banks().record(entry);
+  }
+
+  /** The same, unless a later process has that gateway's name. Says whether it was taken. */
+  public boolean enrol(BankRegister.Entry entry, Seen seen) {
+    boolean newest = store.gateways().isNewest(entry.gateway(), seen);
+    if (newest) {
+      enrol(entry);
+      store.gateways().record(entry);
+    }
+    return newest;
   }
 
   private void noteAllHeldAt(String bank) {

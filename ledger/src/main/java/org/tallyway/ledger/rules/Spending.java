@@ -7,7 +7,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.tallyway.ledger.store.ClaimSources;
 import org.tallyway.ledger.store.ClaimStore;
@@ -45,11 +44,8 @@ public final class Spending {
   private final OpenClaims openClaims;
   private final Refusals refusals;
 
-  /**
-   * @param witnessed whether the witnesses have seen the entry with this index
-   */
   public Spending(
-      ClaimStore store, LongSupplier nanoTime, OpenClaims openClaims, LongPredicate witnessed) {
+      ClaimStore store, LongSupplier nanoTime, OpenClaims openClaims, Witnessing witnessed) {
     this.store = store;
     this.nanoTime = nanoTime;
     this.openClaims = openClaims;

@@ -67,6 +67,8 @@ public final class ClaimStore {
   private final LostOrders lostOrders;
   private final LatePayers latePayers;
   private final LateAcceptances lateAcceptances;
+  private final LastWords lastWords;
+  private final GatewayProcesses gateways;
   private final LinkedHashMap<Run, Page> cache = new LinkedHashMap<>(16, 0.75f, true);
   private final NavigableMap<Run, Page> changed = new TreeMap<>();
 
@@ -100,7 +102,9 @@ public final class ClaimStore {
     bar = new Bar(store);
     rejections = new Rejections(store);
     facts = new Facts(store, history, bar, rejections);
-    returns = new Returns(store, history, bar, facts);
+    lastWords = new LastWords(store, history);
+    gateways = new GatewayProcesses(store, history);
+    returns = new Returns(store, history, bar, facts, lastWords);
     earmarks = new Earmarks(store);
 
     banks = new BankRegister(store);
@@ -239,6 +243,14 @@ public final class ClaimStore {
 
   public LateAcceptances lateAcceptances() {
     return lateAcceptances;
+  }
+
+  public LastWords lastWords() {
+    return lastWords;
+  }
+
+  public GatewayProcesses gateways() {
+    return gateways;
   }
 
   public BankRegister banks() {
@@ -433,6 +445,8 @@ public final class ClaimStore {
     lostOrders.writeTo(batch);
     latePayers.writeTo(batch);
     lateAcceptances.writeTo(batch);
+    lastWords.writeTo(batch);
+    gateways.writeTo(batch);
     var position = new Encoder().u8(Wire.VERSION).number(appliedIndex);
     for (int lane = 0; lane < Genesis.MAX_LANES; lane++) {
       position.number(begunWindows[lane]).number(checkedRuns[lane]);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.tallyway.ledgerapi.Mark;
+import org.tallyway.ledgerapi.Seen;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;
@@ -12,8 +13,17 @@ import org.tallyway.runtime.store.KeyValue;
 
 /** The replicated record by which a shard tells whether a witness's mark lies in its own past. */
 public final class History {
-  /** A mark from before so many changes of leader is taken on trust. */
+  /** The id of each era in which cold leaders write, and give no mark. One serves them all. */
+  public static final long UNMARKED_ERA = Long.MIN_VALUE;
+
+  /**
+   * A mark from before so many is taken on trust. Only a leader that is warm, or has heard the
+   * board and the watches, adds to them twice in a row.
+   */
   private static final int ERAS_KEPT = 4096;
+
+  /** No shard has made a mark beyond this, and facts and returns are numbered from it. */
+  private static final long GREATEST_LEAP = Resumption.MAX_HEIGHT + Resumption.MAX_HEIGHT / 4;
 
   /** One leader's spell, which began with the first entry after {@code after}. */
   private record Era(long id, long after) {}
@@ -71,6 +81,23 @@ public final class History {
   /** Of the last entry applied. */
   public long index() {
     return appliedIndex.getAsLong();
+  }
+
+  /**
+   * Stands for the entry being applied. Its own index may be higher, but nobody sees one between.
+   */
+  long nextIndex() {
+    return index() + 1;
+  }
+
+  /** Whether somebody saw this very history, once it had that entry. */
+  boolean hasSince(Seen seen, long entry) {
+    return seen.generation() == generation && entry <= seen.index() && seen.index() <= index();
+  }
+
+  /** Whether no mark lies in the present era, or ever will. */
+  public boolean isUnmarked() {
+    return !eras.isEmpty() && eras.getLast().id() == UNMARKED_ERA;
   }
 
   /** Only for an entry of the present era. */
@@ -132,7 +159,8 @@ public final class History {
 
   /** The board's height keeps a generation from repeating once every watch has lost its mark. */
   void resume(long era, long boardHeight) {
-    generation = Math.max(Math.max(generation, highestGenerationSeen) + 1, boardHeight);
+    long wanted = Math.max(highestGenerationSeen + 1, boardHeight);
+    generation = Math.max(generation + 1, Math.min(wanted, GREATEST_LEAP));
     rolledBack = false;
     beginEra(era);
   }

@@ -64,6 +64,19 @@ enum Keys {
   ORDERS_HEAD('H'),
   /** See {@link LostOrders}. */
   LOST_ORDERS('L'),
+  /** How many links a watch is known to have had. */
+  ORDERS_COPIED('Q'),
+
+  /** Since when the {@link LastWords} are kept. The next three are a run's, by subject. */
+  LAST_WORDS_BEGUN('B'),
+
+  LAST_ON_RETURN('V'),
+  LAST_STOP('P'),
+  LAST_RELEASE('G'),
+
+  /** See {@link GatewayProcesses}. */
+  GATEWAYS('E'),
+
   PAGE('p'),
   /** See {@link UnnumberedReturns}. */
   UNNUMBERED_RETURNS('r'),

@@ -13,6 +13,7 @@ import org.tallyway.ledger.store.OrderResult.Change;
 import org.tallyway.ledgerapi.Keeping;
 import org.tallyway.ledgerapi.Keeping.Page;
 import org.tallyway.ledgerapi.Keeping.Place;
+import org.tallyway.ledgerapi.LedgerWire;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
@@ -45,6 +46,7 @@ public final class OrderChain {
   private final List<OrderResult> results = new ArrayList<>();
   private final Map<Change, SortedSet<SlotId>> changes = new EnumMap<>(Change.class);
   private Head head = Head.NONE;
+  private long copied;
 
   OrderChain(KeyValue store, History history) {
     this.store = store;
@@ -53,6 +55,8 @@ public final class OrderChain {
     if (stored != null) {
       head = Decoder.parse(stored, Head::decode);
     }
+    byte[] count = store.get(Keys.ORDERS_COPIED.first());
+    copied = count == null ? 0 : LedgerWire.NUMBER.decode(count);
   }
 
   public Head head() {
@@ -61,6 +65,15 @@ public final class OrderChain {
 
   public long count() {
     return head.last().number();
+  }
+
+  /** How many links a leader has seen a watch hold, so that its successor need not see that too. */
+  public long copied() {
+    return copied;
+  }
+
+  public void noteCopied(long links) {
+    copied = Math.clamp(links, copied, count());
   }
 
   /** It takes a command of its own, so that an older release's entries add no link anywhere. */
@@ -100,8 +113,7 @@ public final class OrderChain {
     }
     changes.forEach(
         (change, slots) -> results.add(new OrderResult.SlotsChanged(change, List.copyOf(slots))));
-    // The entry's own index may be higher, but no mark lies between the two.
-    long index = history.index() + 1;
+    long index = history.nextIndex();
     OrderLink link = cipher.make(head, history.markAt(index), List.copyOf(results));
     head = link.head();
     unwritten.put(count(), new Stored(index, link.encrypted()));
@@ -148,6 +160,9 @@ public final class OrderChain {
   }
 
   void writeTo(Batch batch) {
+    if (copied > 0) {
+      batch.put(Keys.ORDERS_COPIED.first(), LedgerWire.NUMBER.encode(copied));
+    }
     if (!unwritten.isEmpty()) {
       unwritten.forEach((number, link) -> batch.put(Keys.ORDER_LINK.of(0, number), link.toBytes()));
       batch.put(Keys.ORDERS_HEAD.first(), head.toBytes());

@@ -99,7 +99,7 @@ public sealed interface OrderResult extends Wire {
     for (int first = 0, end = 1; first < slots.size(); first = end++) {
       while (end < slots.size()
           && end - first < LONGEST_STRETCH
-          && slots.get(end).equals(slots.get(end - 1).next())) {
+          && slots.get(end).follows(slots.get(end - 1))) {
         end++;
       }
       out.number(end - first).put(slots.get(first));

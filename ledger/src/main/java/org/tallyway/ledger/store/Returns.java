@@ -49,6 +49,7 @@ public final class Returns {
   private final History history;
   private final Bar bar;
   private final Facts facts;
+  private final LastWords lastWords;
   private final UnnumberedReturns unnumbered;
   private final UnsureReturns unsure;
   private final Map<Run, Map<Integer, MoneyBack>> unwritten = new TreeMap<>();
@@ -62,7 +63,8 @@ public final class Returns {
 
   private long doubtsGeneration;
 
-  Returns(KeyValue store, History history, Bar bar, Facts facts) {
+  Returns(KeyValue store, History history, Bar bar, Facts facts, LastWords lastWords) {
+    this.lastWords = lastWords;
     this.facts = facts;
     this.bar = bar;
     this.store = store;
@@ -100,7 +102,13 @@ public final class Returns {
     MoneyBack before = run.getOrDefault(slot.offset(), MoneyBack.NONE);
     boolean mayBeNew =
         word.listing().stream().anyMatch(its -> !heard(slot, before).isRepeat(word, its));
+    Optional<ListedWords> listedBefore = listedOf(slot);
     MoneyBack after = before.after(word, hearAsNew(word, before));
+    // Gateways repeat a bank's word for ever, and a statement can be read again.
+    boolean isRepeated = !word.bank().isEmpty() || word.unlessUndone();
+    if (!isRepeated || !after.equals(before) || !listedOf(slot).equals(listedBefore)) {
+      lastWords.note(LastWords.Subject.RETURN, List.of(slot));
+    }
     if (word.bank().isEmpty() || after.report().outcome() == PaymentOutcome.RETURNED) {
       unsure.set(slot, false);
     } else if (mayBeNew && !before.after(word, true).isAsMuchAs(after)) {
@@ -124,6 +132,12 @@ public final class Returns {
     } else {
       doubts.remove(slot);
     }
+  }
+
+  /** Whether an executed payment stands as it would after a person's word. */
+  public boolean agreesWith(Return word) {
+    MoneyBack now = in(word.slot().run()).getOrDefault(word.slot().offset(), MoneyBack.NONE);
+    return now.after(word).isAsMuchAs(now);
   }
 
   /** Keeps a word from a bank's list, and says whether that list had not said it before. */

@@ -214,7 +214,7 @@ final class Freezing {
                 throw new Problem(
                     503,
                     LogControls.UNKNOWN,
-                    "A ledger shard or the board has not confirmed freeze "
+                    "A ledger shard, the board or the watches have not confirmed freeze "
                         + id
                         + ", so money may still leave. Send the same order again.");
               }

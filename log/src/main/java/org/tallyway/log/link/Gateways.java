@@ -1,8 +1,10 @@
 package org.tallyway.log.link;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -15,12 +17,14 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.tallyway.client.archive.SlotList;
 import org.tallyway.client.engine.Endpoints;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.gateway.ReportJson;
 import org.tallyway.client.gateway.ReturnState;
 import org.tallyway.ledgerapi.FactPage;
+import org.tallyway.ledgerapi.Seen;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
@@ -33,6 +37,7 @@ import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonException;
 import org.tallyway.runtime.json.JsonValue;
@@ -211,7 +216,7 @@ public final class Gateways {
 
   /** The same, once the ledger has parked the slots, or has lifted that. */
   void park(Loop loop, List<SlotId> slots, boolean parked, Consumer<List<PaymentReport>> done) {
-    ask(loop, parked ? "park" : "unpark", slots, QUERY_PATIENCE, done);
+    order(loop, parked ? "park" : "unpark", slots, done);
   }
 
   /** The same, once these cancelled payouts are parked, and out of any file that has not left. */
@@ -221,7 +226,7 @@ public final class Gateways {
 
   /** The same, once those that have not left are on their way back to being unsent. */
   public void takeBack(Loop loop, List<SlotId> slots, Consumer<List<PaymentReport>> done) {
-    ask(loop, "take-back", slots, QUERY_PATIENCE, done);
+    order(loop, "take-back", slots, done);
   }
 
   /** A lane's facts after a cursor, if a gateway gives any. It completes on the loop. */
@@ -271,9 +276,55 @@ public final class Gateways {
     }
   }
 
+  /**
+   * Looks how far the ledger has got, and has every try of the order say that. One that is held up,
+   * as behind a cut, then undoes none that this log has given since.
+   */
+  private void order(
+      Loop loop, String route, List<SlotId> slots, Consumer<List<PaymentReport>> done) {
+    if (slots.isEmpty() || !areKnown() || !SameRelease.isFinished()) {
+      ask(loop, route, slots, QUERY_PATIENCE, done);
+      return;
+    }
+    long began = loop.nanoTime();
+    ListQuestion.ask(
+        loop,
+        link(loop),
+        new HowFar(),
+        slots,
+        QUERY_PATIENCE.dividedBy(2),
+        answers -> {
+          List<Optional<String>> seen = answers.stream().map(HowFar::seenIn).toList();
+          Duration left = QUERY_PATIENCE.minusNanos(loop.nanoTime() - began);
+          int[] places =
+              IntStream.range(0, slots.size())
+                  .filter(i -> seen.get(i).isPresent() && left.isPositive())
+                  .toArray();
+          var all = new ArrayList<>(Collections.nCopies(slots.size(), PaymentReport.UNKNOWN));
+          ask(
+              loop,
+              new AboutSlots(route, HowFar.distinct(seen)),
+              Arrays.stream(places).mapToObj(slots::get).toList(),
+              left,
+              reports -> {
+                IntStream.range(0, places.length).forEach(i -> all.set(places[i], reports.get(i)));
+                done.accept(all);
+              });
+        });
+  }
+
   private void ask(
       Loop loop,
       String route,
+      List<SlotId> slots,
+      Duration patience,
+      Consumer<List<PaymentReport>> done) {
+    ask(loop, new AboutSlots(route, List.of()), slots, patience, done);
+  }
+
+  private void ask(
+      Loop loop,
+      AboutSlots form,
       List<SlotId> slots,
       Duration patience,
       Consumer<List<PaymentReport>> done) {
@@ -284,7 +335,7 @@ public final class Gateways {
     ListQuestion.ask(
         loop,
         link(loop),
-        new AboutSlots("/v1/payments/" + route),
+        form,
         slots,
         patience,
         outcomes -> done.accept(outcomes.stream().map(Gateways::reportOf).toList()));
@@ -296,12 +347,21 @@ public final class Gateways {
         : PaymentReport.UNKNOWN;
   }
 
-  private record AboutSlots(String path) implements ListQuestion.Form<SlotId, PaymentReport> {
+  private record AboutSlots(String route, List<String> seen)
+      implements ListQuestion.Form<SlotId, PaymentReport> {
     private static final long PAUSE_MILLIS = 250;
 
     @Override
     public Request request(URI gateway, List<SlotId> slots, Duration timeout) {
-      return Request.post(gateway, path, SlotList.json(slots), timeout);
+      byte[] body =
+          Json.object(
+              out -> {
+                Json.writeList(out, "slots", slots, SlotList::write);
+                if (!seen.isEmpty()) {
+                  Json.writeList(out, Seen.FIELD, seen, JsonGenerator::writeString);
+                }
+              });
+      return Request.post(gateway, "/v1/payments/" + route, body, timeout);
     }
 
     @Override

@@ -6,6 +6,7 @@ import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 
 /**
@@ -35,7 +36,7 @@ public record ShardMap(int founded, List<Term> terms) implements Wire {
    */
   public record Term(int shards, List<Long> firstWindows) implements Wire {
     static Term decode(Decoder in) {
-      return new Term(in.number(Genesis.MAX_SHARDS), in.list(Genesis.MAX_LANES, Decoder::number));
+      return new Term(decodeCount(in), in.list(Genesis.MAX_LANES, Decoder::number));
     }
 
     @Override
@@ -80,7 +81,13 @@ public record ShardMap(int founded, List<Term> terms) implements Wire {
   }
 
   public static ShardMap decode(Decoder in) {
-    return new ShardMap(in.number(Genesis.MAX_SHARDS), in.list(Genesis.MAX_SHARDS, Term::decode));
+    return new ShardMap(decodeCount(in), in.list(Genesis.MAX_SHARDS, Term::decode));
+  }
+
+  private static int decodeCount(Decoder in) {
+    int shards = in.number(Genesis.MAX_SHARDS);
+    InvalidException.require(shards > 0, "a ledger has no shard");
+    return shards;
   }
 
   @Override

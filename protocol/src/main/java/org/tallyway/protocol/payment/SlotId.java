@@ -35,6 +35,11 @@ public record SlotId(int lane, long slot) implements Wire, Comparable<SlotId> {
     return (int) (slot % Run.SLOTS);
   }
 
+  public boolean follows(SlotId earlier) {
+    return lane == earlier.lane && slot == earlier.slot + 1;
+  }
+
+  /** Throws an {@link InvalidException} for a lane's last slot. */
   public SlotId next() {
     return new SlotId(lane, slot + 1);
   }

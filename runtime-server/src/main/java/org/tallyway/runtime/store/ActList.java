@@ -20,6 +20,9 @@ import org.tallyway.protocol.wire.Wire;
 public final class ActList {
   private static final int PAGE_BYTES = 64 << 10;
 
+  /** A later time would leave the next acts no places. */
+  private static final long LATEST_TIME = Decoder.MAX_NUMBER / 2;
+
   /** An act, and the cursor that follows it. */
   public record Placed(long place, Act act) implements Wire {
     public static List<Placed> decodeAll(Decoder in) {
@@ -48,7 +51,7 @@ public final class ActList {
   }
 
   public void add(Act act) {
-    copy(new Placed(Math.max(lastPlace() + 1, act.atMs()), act));
+    copy(new Placed(Math.max(lastPlace() + 1, Math.min(act.atMs(), LATEST_TIME)), act));
   }
 
   /** Keeps another list's act in its place, unless this list has passed that. */

@@ -1,0 +1,9 @@
+# A shard and its watches went back together, and paid twice
+
+**Found by** reading, as a limit. A tester then showed it at the first try, with `shard-and-witnesses-put-back-pay-twice`.
+
+**Cause.** A grant left once two watches had its mark, and the board heard only every second. A snapshot of that last second looked like a power cut.
+
+**Fix.** A grant also waits for a note at four board nodes. [The decision](../grants-outlast-a-site.md) has the options, the cost and what is left.
+
+**Test.** `SiteSnapshotTest`. Before the fix, the shard opened and granted again.

@@ -154,7 +154,15 @@ public final class LedgerClient implements LedgerApi, AutoCloseable {
 
   @Override
   public void settle(int shard, Settlements settlements, Consumer<Boolean> done) {
-    command(shard, LedgerMethods.SETTLE, LedgerWire.SETTLEMENTS.encode(settlements), done);
+    if (settlements.returns().isEmpty()) {
+      command(shard, LedgerMethods.SETTLE, LedgerWire.SETTLEMENTS.encode(settlements), done);
+    } else {
+      command(
+          shard,
+          LedgerMethods.SETTLE_AND_RETURN,
+          LedgerWire.SETTLEMENTS_AND_RETURNS.encode(settlements),
+          done);
+    }
   }
 
   @Override

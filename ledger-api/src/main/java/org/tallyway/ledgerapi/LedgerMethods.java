@@ -23,6 +23,8 @@ public final class LedgerMethods {
 
   public static final RpcMethod PRESENT = RpcMethod.of("ledger.present", Role.GATEWAY);
   public static final RpcMethod SETTLE = RpcMethod.of("ledger.settle", Role.GATEWAY);
+  public static final RpcMethod SETTLE_AND_RETURN =
+      RpcMethod.of("ledger.settleAndReturn", Role.GATEWAY);
   public static final RpcMethod LOOK = RpcMethod.of("ledger.look", Role.GATEWAY);
   public static final RpcMethod RIVALS = RpcMethod.of("ledger.rivals", Role.GATEWAY);
   public static final RpcMethod HAND_OVERS = RpcMethod.of("ledger.handOvers", Role.GATEWAY);

@@ -71,6 +71,8 @@ public final class LedgerWire {
       new Format<Bundle>(Bundle::encode, Bundle::decode).list();
   public static final Format<Settlements> SETTLEMENTS =
       new Format<>(Settlements::encode, Settlements::decode);
+  public static final Format<Settlements> SETTLEMENTS_AND_RETURNS =
+      new Format<>(Settlements::encodeWithReturns, Settlements::decodeWithReturns);
   public static final Format<DoubtQuery> DOUBT_QUERY =
       new Format<>(DoubtQuery::encode, DoubtQuery::decode);
   public static final Format<List<OpenClaim>> DOUBTS =

@@ -94,7 +94,8 @@ record Command(Type type, byte[] body) implements Wire {
 
     /** The leader's own, like the next. */
     FORGET_GATEWAYS,
-    ORDERS_COPIED
+    ORDERS_COPIED,
+    SETTLE_AND_RETURN
   }
 
   static Command beginEra(RandomGenerator random) {
@@ -150,7 +151,7 @@ record Command(Type type, byte[] body) implements Wire {
 
   /** The command as a disk may have it. */
   Command withAmountsHidden(RecordCipher cipher) {
-    return type == Type.RETURN || type == Type.RETURN_ORDER || type == Type.RECORD_ACT
+    return type == Type.RETURN || type == Type.RETURN_ORDER || type == Type.SETTLE_AND_RETURN || type == Type.RECORD_ACT
         ? new Command(Type.ENCRYPTED, cipher.encrypt(0, RecordCipher.padded(toBytes())))
         : this;
   }

@@ -170,6 +170,11 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
                     .orElseThrow(() -> new InvalidException("the command inside is malformed"));
             case PRESENT -> present(LedgerWire.BUNDLES.decode(body));
             case SETTLE -> done(this::settle, LedgerWire.SETTLEMENTS.decode(body));
+            case SETTLE_AND_RETURN -> {
+              Settlements given = LedgerWire.SETTLEMENTS_AND_RETURNS.decode(body);
+              given.returns().forEach(this::own);
+              yield done(this::settle, given);
+            }
             case SETTLE_DESPITE_BAR ->
                 done(spending::settleDespiteBar, LedgerWire.SETTLEMENTS.decode(body));
             case BEGIN_CHECK -> done(checking::begin, LedgerWire.BEGIN_CHECK.decode(body));
@@ -292,6 +297,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
   private void settle(Settlements settlements) {
     spending.settle(settlements);
     departing.forgetEnded(settlements);
+    settlements.returns().forEach(reporting::record);
   }
 
   private Supplier<byte[]> depart(List<Departure> departures) {

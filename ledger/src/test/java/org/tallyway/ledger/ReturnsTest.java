@@ -191,13 +191,37 @@ class ReturnsTest {
     return machine.store().returns().changes(new ChangeQuery(0, after), 100);
   }
 
-  private void end(SlotId slot, Settlement.Ending ending) {
+  @Test
+  void aReturnThatComesWithItsSettlementCountsOnlyIfThatDoes() {
+    claim(SLOT);
+    for (long attempt : new long[] {4, 2}) {
+      assertThat(changes(0)).isEmpty();
+      apply(
+          Command.Type.SETTLE_AND_RETURN,
+          LedgerWire.SETTLEMENTS_AND_RETURNS.encode(
+              new Settlements(
+                  List.of(new Settlement(SLOT, attempt, Settlement.Ending.EXECUTED)),
+                  List.of(),
+                  List.of(new Return(SLOT, Return.WHOLE, "AC04", "bank-0")))));
+    }
+    reopen();
+
+    assertThat(changes(0))
+        .extracting(Change::after)
+        .containsExactly(PaymentReport.of(PaymentOutcome.RETURNED, 0, "AC04"));
+  }
+
+  private void claim(SlotId slot) {
     var claim =
         new Presentation(
             slot, Hash.ZERO, Presentation.SealCheck.NOT_MADE, new Presentation.Claim("bank-0", 2));
     apply(
         Command.Type.PRESENT,
         LedgerWire.BUNDLES.encode(List.of(new Bundle(List.of(claim), new byte[20]))));
+  }
+
+  private void end(SlotId slot, Settlement.Ending ending) {
+    claim(slot);
     apply(
         Command.Type.SETTLE,
         LedgerWire.SETTLEMENTS.encode(

@@ -745,3 +745,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [stale-notes-counted-as-still](stale-notes-counted-as-still.md) | A note that was out of reach counted as still |
 | [late-order-undid-a-newer-one](late-order-undid-a-newer-one.md) | A late order at a gateway undid a newer one |
 | [new-leader-knew-no-gateways](new-leader-knew-no-gateways.md) | A new leader of the ledger let differing gateways send |
+| [return-told-before-it-was-counted](return-told-before-it-was-counted.md) | A return was told of, and then lost with no notice |

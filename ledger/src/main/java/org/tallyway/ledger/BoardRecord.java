@@ -124,6 +124,14 @@ final class BoardRecord {
         .isPresent();
   }
 
+  /** The number of the last change to returns that a block has counted, if that is known. */
+  OptionalLong returnsCounted(History own) {
+    if (keepsNoMarks()) {
+      return OptionalLong.of(Long.MAX_VALUE);
+    }
+    return indexIn(own) == 0 ? OptionalLong.empty() : OptionalLong.of(note.orElseThrow().returns());
+  }
+
   /** The head of the chain of orders in the last block. */
   Optional<Salvage.Counted> counted() {
     return note.filter(_ -> isRead()).flatMap(BoardRecord::countedBy);

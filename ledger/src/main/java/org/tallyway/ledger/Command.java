@@ -151,7 +151,10 @@ record Command(Type type, byte[] body) implements Wire {
 
   /** The command as a disk may have it. */
   Command withAmountsHidden(RecordCipher cipher) {
-    return type == Type.RETURN || type == Type.RETURN_ORDER || type == Type.SETTLE_AND_RETURN || type == Type.RECORD_ACT
+    return type == Type.RETURN
+            || type == Type.RETURN_ORDER
+            || type == Type.SETTLE_AND_RETURN
+            || type == Type.RECORD_ACT
         ? new Command(Type.ENCRYPTED, cipher.encrypt(0, RecordCipher.padded(toBytes())))
         : this;
   }

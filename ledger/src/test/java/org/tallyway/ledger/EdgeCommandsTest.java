@@ -177,8 +177,9 @@ class EdgeCommandsTest {
       case FINISH_CHECK -> LedgerWire.FINISH_CHECK.encode(edges.of(Check.Finish.class));
       case FOUND -> edges.of(Origin.class).toBytes();
       case BEGIN_ERA, CLOSE_FACTS -> Command.closeFacts(edges.number()).body();
-      case SETTLE_AND_RETURN -> LedgerWire.SETTLEMENTS_AND_RETURNS.encode(edges.of(Settlements.class));
- case SLOT_ORDER -> edges.of(SlotOrder.class).toBytes();
+      case SETTLE_AND_RETURN ->
+          LedgerWire.SETTLEMENTS_AND_RETURNS.encode(edges.of(Settlements.class));
+      case SLOT_ORDER -> edges.of(SlotOrder.class).toBytes();
       case RETURN_ORDER -> edges.of(ReturnOrder.class).toBytes();
       case INTRODUCE, FORGET_GATEWAYS -> LedgerWire.NAMES.encode(edges.listOf(String.class));
       case ENROL_IF_NEWEST ->

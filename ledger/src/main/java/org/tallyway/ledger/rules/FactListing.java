@@ -52,9 +52,12 @@ public record FactListing(ClaimStore store, Spending spending, Witnessing witnes
   }
 
   private boolean isWitnessed(Facts.Closed closed) {
-    return closed.facts().stream().anyMatch(fact -> fact.kind() == Fact.Kind.CANCELLED)
-        ? witnessed.coversOrders(closed.index())
-        : witnessed.covers(closed.index());
+    List<Fact> facts = closed.facts();
+    return witnessed.covers(closed.index())
+        && (facts.stream().noneMatch(fact -> fact.kind() == Fact.Kind.CANCELLED)
+            || witnessed.coversOrders(closed.index()))
+        && (facts.stream().noneMatch(Fact::tellsOfMoneyBack)
+            || witnessed.coversReturns(closed.index()));
   }
 
   private List<Fact> oldChanges(ShardFacts.Query query) {

@@ -1,9 +1,14 @@
 package org.tallyway.ledger.rules;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.LastWords;
@@ -54,6 +59,33 @@ public final class Reporting {
       }
     }
     return reports;
+  }
+
+  /**
+   * The same reports, less each of money back that a rollback could take away unnoticed.
+   *
+   * @param counted the last change to returns that the board has, if that is known
+   */
+  public List<PaymentReport> lessUncounted(
+      List<OutcomeQuery> queries, List<PaymentReport> reports, OptionalLong counted) {
+    Map<Integer, Set<Long>> later = new HashMap<>();
+    Predicate<SlotId> isUncounted =
+        slot ->
+            counted.isEmpty()
+                || later
+                    .computeIfAbsent(
+                        slot.lane(),
+                        lane -> store.returns().changedAfter(lane, counted.getAsLong()))
+                    .contains(slot.slot());
+    var sure = new ArrayList<>(reports);
+    for (int i = 0; i < sure.size(); i++) {
+      PaymentReport report = sure.get(i);
+      if ((report.outcome() == PaymentOutcome.RETURNED || report.returnedMinor() > 0)
+          && isUncounted.test(queries.get(i).slot())) {
+        sure.set(i, PaymentReport.UNKNOWN);
+      }
+    }
+    return sure;
   }
 
   /**

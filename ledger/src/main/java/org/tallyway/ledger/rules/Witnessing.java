@@ -10,4 +10,9 @@ public interface Witnessing {
   default boolean coversOrders(long index) {
     return covers(index);
   }
+
+  /** The same, and that a rollback would know whether it had lost a return up to it. */
+  default boolean coversReturns(long index) {
+    return covers(index);
+  }
 }

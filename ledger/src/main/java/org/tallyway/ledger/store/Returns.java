@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.tallyway.client.gateway.ReturnChanges.Change;
 import org.tallyway.ledgerapi.ChangeQuery;
 import org.tallyway.ledgerapi.LedgerWire;
@@ -236,6 +238,15 @@ public final class Returns {
   public boolean mayHaveBeenUndone(SlotId slot, PaymentReport report) {
     boolean cameBack = report.outcome() == PaymentOutcome.RETURNED || report.returnedMinor() > 0;
     return cameBack && isFromBeforeARollback(slot);
+  }
+
+  /** The lane's slots with a later change than that one. */
+  public Set<Long> changedAfter(int lane, long number) {
+    return number >= lastNumber
+        ? Set.of()
+        : changes(lane, number, _ -> true, Integer.MAX_VALUE).stream()
+            .map(Change::slot)
+            .collect(Collectors.toSet());
   }
 
   /** Rises with every change that is listed. The board keeps it, so a lost change shows. */

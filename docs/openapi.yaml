@@ -1269,6 +1269,18 @@ paths:
       responses:
         "200": {description: OK, content: {application/octet-stream: {}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/lacking:
+    get:
+      operationId: getLacking
+      tags: [log]
+      summary: Which of up to 4,096 entries of one sealed window are damaged or given up on this node, as a list of their indexes
+      parameters:
+        - $ref: "#/components/parameters/QueryLane"
+        - $ref: "#/components/parameters/QuerySlot"
+        - $ref: "#/components/parameters/Limit"
+      responses:
+        "200": {description: OK, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/journal:
     get:
       operationId: getJournal

@@ -191,6 +191,8 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | --- | --- |
 | [mirroring-from-untrusted-sources](mirroring-from-untrusted-sources.md) | A watch proves each page before it stores it, and vouches only for what is synced. |
 | [pinning-down-a-wrong-count](pinning-down-a-wrong-count.md) | At most 21 demands lead from a wrong counts root to evidence. |
+| [vouching-for-what-can-be-verified](vouching-for-what-can-be-verified.md) | A crowded bucket is a flaw, a statement goes on beyond its count, and no case keeps a place. |
+| [silence-is-no-loss](silence-is-no-loss.md) | A watch goes without only what the log says it lacks, and asks again for the rest. |
 | [saved-statements](saved-statements.md) | The verifier regenerates a statement from its proofs, and compares. |
 | [watch-processes](watch-processes.md) | A watch's processes share one key, deal the lanes out in turn, and answer for each other. |
 | [statement-census](statement-census.md) | A watch counts an account's sealed leaves, so that a reused ordinal hides none. |

@@ -110,6 +110,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [credit-before-a-first-payment-was-a-return](credit-before-a-first-payment-was-a-return.md) | A credit from before a worker's first payment was called a return |
 | [crowd-meets-a-fresh-heap](crowd-meets-a-fresh-heap.md) | A crowd's first seconds paused the log on fresh memory |
 | [crowd-shuts-watch-desk](crowd-shuts-watch-desk.md) | One burst from a crowd shut every worker out of a watch's demand desk |
+| [crowded-bucket-hides-a-claw-back](crowded-bucket-hides-a-claw-back.md) | A crowded bucket hid a claw-back, and the bond stood |
 | [csv-dates-ignored-missing-day-passes](csv-dates-ignored-missing-day-passes.md) | A CSV statement that lacked a whole day passed |
 | [cursor-beyond-the-end](cursor-beyond-the-end.md) | A cursor beyond the end read as nothing new |
 | [cursor-of-a-lost-history-skips-events](cursor-of-a-lost-history-skips-events.md) | A cursor from before a restore that lost events skipped new ones |
@@ -174,6 +175,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [false-count-passes-while-a-loss-is-learnt](false-count-passes-while-a-loss-is-learnt.md) | A false count passed while the watches went past a lost window |
 | [false-count-takes-every-bond](false-count-takes-every-bond.md) | One false count, voided receipt or missing entry forfeited each later bond |
 | [far-leader-on-one-machine](far-leader-on-one-machine.md) | Leaders changed needlessly on a starved machine |
+| [far-too-high-count-hangs-a-statement](far-too-high-count-hangs-a-statement.md) | A count that was far too high kept `statement` running |
 | [fast-clock-dates-rows-ahead](fast-clock-dates-rows-ahead.md) | One fast clock dated rows in the future |
 | [fast-clock-withdraws-every-file](fast-clock-withdraws-every-file.md) | A gateway with a fast clock withdrew every other's file |
 | [fee-line-is-called-a-repeat](fee-line-is-called-a-repeat.md) | A fee that quoted a payment's reference was called a repeat |
@@ -681,6 +683,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [unmounted-share-stops-all-banks](unmounted-share-stops-all-banks.md) | One unmounted share kept the gateways from starting |
 | [unpinned-watch-signs-for-an-hour](unpinned-watch-signs-for-an-hour.md) | An unpinned watch's outcomes verified for another hour |
 | [unpinned-witness-hides-restore](unpinned-witness-hides-restore.md) | A restored shard paid again if its only witness had been unpinned |
+| [unprovable-cases-held-every-place](unprovable-cases-held-every-place.md) | Cases that could not be proved held a watch's places for ever |
 | [unread-report-is-on-no-list](unread-report-is-on-no-list.md) | A report that could not be read was on no list |
 | [unreadable-account-holds-up-a-table](unreadable-account-holds-up-a-table.md) | One unreadable account holds up a whole table |
 | [unreadable-object-stopped-checks](unreadable-object-stopped-checks.md) | One object that a store could not read stopped all checks of that store |
@@ -694,8 +697,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [verify-passes-statement-without-conviction](verify-passes-statement-without-conviction.md) | A conviction could be dropped from a saved statement |
 | [waiting-rows-hold-up-their-bank](waiting-rows-hold-up-their-bank.md) | Rows that waited held up their bank's sound ones |
 | [watch-forgets-a-shown-leaf](watch-forgets-a-shown-leaf.md) | A watch forgot a lost entry's shown leaf, and no statement was complete again |
+| [watch-gave-up-two-entries-a-second](watch-gave-up-two-entries-a-second.md) | A watch passed two lost entries a second |
 | [watch-pass-exhausts-log-heap](watch-pass-exhausts-log-heap.md) | A watch's pass lifted the limits on its connection |
 | [watch-stays-minutes-behind-a-lost-tile](watch-stays-minutes-behind-a-lost-tile.md) | Watches stayed minutes behind one lost tile |
+| [watch-took-silence-for-loss](watch-took-silence-for-loss.md) | A watch gave up sound entries while the log was down |
 | [watch-write-waits-behind-the-public](watch-write-waits-behind-the-public.md) | A watch's write to the board waited among the public's, once it was relayed |
 | [watches-drop-their-search](watches-drop-their-search.md) | The watches gave up searching a false root |
 | [watches-starved-behind-a-lost-bond](watches-starved-behind-a-lost-bond.md) | An operator that had lost a bond could starve the watches under the next |

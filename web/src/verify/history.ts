@@ -104,21 +104,21 @@ export interface Gap {
   last: number;
 }
 
-export class LaneHistory {
-  readonly window: WindowRecord;
-  readonly count: number;
-  /** By rising slot. One whose ordinal is above the count was sealed and left uncounted. */
+/** One tag's entries in a run of one lane's windows, each on its own proof. */
+export class Listing {
+  /** By rising slot. */
   readonly entries: Entry[] = [];
-  census: Census | undefined;
 
+  /** @param windows how many of the lane's windows come before the end of the run */
   constructor(
     readonly tag: Bytes,
-    readonly certificate: Certificate,
-    readonly proven: ProvenCount,
-  ) {
-    ensure(same(proven.proof.tag, tag), "the count is for another account");
-    this.window = sealedUnder(certificate.status, proven.window);
-    this.count = countUnder(this.window.countsRoot, proven.proof);
+    readonly lane: number,
+    readonly fromWindow: number,
+    readonly windows: number,
+  ) {}
+
+  spans({ window }: { window: number }): boolean {
+    return this.fromWindow <= window && window < this.windows;
   }
 
   /** Takes an entry in any order, or refuses it and stays as it was. A repeat changes nothing. */
@@ -130,10 +130,10 @@ export class LaneHistory {
     // Nobody owes the body of a malformed leaf, which shows the offence by itself.
     if (!isMalformed(leaf)) checkBody(proven.body, leaf.commitment);
     ensure(
-      window.lane === this.window.lane && same(leaf.tag, this.tag),
+      window.lane === this.lane && same(leaf.tag, this.tag),
       "a decision is about another account",
     );
-    ensure(window.window <= this.window.window, "a decision is not among those counted");
+    ensure(this.spans(window), "a decision is not among those counted");
     const at = this.entries.findLastIndex((other) => other.leaf.slot <= leaf.slot) + 1;
     const before = this.entries[at - 1];
     if (before?.leaf.slot === leaf.slot) return before;
@@ -148,25 +148,29 @@ export class LaneHistory {
     this.entries.splice(at, 0, entry);
     return entry;
   }
+}
 
-  /** The sealed windows that the count spans. */
-  get windows(): number {
-    return this.window.window + 1;
+/** The windows that a count spans. An entry whose ordinal is above it was left uncounted. */
+export class LaneHistory extends Listing {
+  readonly window: WindowRecord;
+  readonly count: number;
+  census: Census | undefined;
+
+  constructor(
+    tag: Bytes,
+    readonly certificate: Certificate,
+    readonly proven: ProvenCount,
+  ) {
+    ensure(same(proven.proof.tag, tag), "the count is for another account");
+    const window = sealedUnder(certificate.status, proven.window);
+    super(tag, window.lane, 0, window.window + 1);
+    this.window = window;
+    this.count = countUnder(window.countsRoot, proven.proof);
   }
 
   /** Whether a watch that holds all those windows found exactly the entries that are listed. */
   agreesWith(census: Census): boolean {
     return census.windows === this.windows && census.leaves === this.entries.length;
-  }
-
-  /** The entries that carry a number which an earlier one has reached, or a false one. */
-  misnumbered(): Entry[] {
-    let highest = 0;
-    return this.entries.filter(({ leaf }) => {
-      const reached = leaf.ordinal <= highest;
-      highest = Math.max(highest, leaf.ordinal);
-      return reached;
-    });
   }
 
   gaps(): Gap[] {
@@ -182,6 +186,18 @@ export class LaneHistory {
       }))
       .filter((gap) => gap.first <= gap.last);
   }
+}
+
+/** The entries that carry a number which an earlier one has reached, or a false one. */
+export function misnumberedIn(listings: Listing[]): Entry[] {
+  const highest = new Map<number, number>();
+  return listings
+    .flatMap(({ entries }) => entries)
+    .filter(({ window, leaf }) => {
+      const before = highest.get(window.lane) ?? 0;
+      highest.set(window.lane, Math.max(before, leaf.ordinal));
+      return leaf.ordinal <= before;
+    });
 }
 
 function tryOpen(leaf: Leaf, proven: ProvenEntry, key: Bytes): Entry["opened"] {

@@ -10,6 +10,7 @@ interface Parts {
   genesis: Genesis;
   board: Certificate;
   lanes: { certificate: Certificate; entries: { certificate: Certificate }[] }[];
+  beyond: { entries: { certificate: Certificate }[] }[];
   convictions: { certificate: Certificate }[];
 }
 
@@ -19,7 +20,7 @@ function binding({ board, lanes, convictions }: Parts): Certificate[] {
 }
 
 function everyCertificate(parts: Parts): Certificate[] {
-  const entries = parts.lanes.flatMap((lane) => lane.entries);
+  const entries = [...parts.lanes, ...parts.beyond].flatMap((lane) => lane.entries);
   return [...new Set([...binding(parts), ...entries.map((entry) => entry.certificate)])];
 }
 

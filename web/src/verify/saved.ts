@@ -13,6 +13,7 @@ import { bytesOf, exactly, type Fields, fieldsOf, isFields, itemsOf, listOf } fr
 import {
   type Entry,
   LaneHistory,
+  misnumberedIn,
   outcomeOf,
   readProvenCount,
   readProvenEntry,
@@ -27,6 +28,9 @@ import {
   heldAtMostIn,
   historyOf,
   lanesToCount,
+  listBeyondCounts,
+  listingOf,
+  listingsOf,
   noteConvictions,
   offencesIn,
   STATEMENT_VERSIONS,
@@ -226,6 +230,7 @@ export function openStatement(file: unknown, trust: Trust): Statement {
     tag: bytesOf(saved.tag),
     board: parseCertificate(bytesOf(saved.certificate), genesis),
     lanes: [],
+    beyond: [],
     convictions: [],
     // Nothing proves a failed fetch. It only renames a fault, and never removes one.
     unfetchedFrom: new Map(
@@ -248,6 +253,7 @@ export function openStatement(file: unknown, trust: Trust): Statement {
     ensure(!historyOf(statement, history.window.lane), "a lane is counted twice");
     statement.lanes.push(history);
   }
+  listBeyondCounts(statement);
   const trustFor = (word: unknown) => trustOfUnlisted(bytesOf(word), trust) ?? trust;
   for (const { proof } of listOf(saved.censuses ?? [])) {
     const census = parseCensus(bytesOf(proof), trustFor(proof));
@@ -268,29 +274,30 @@ export function openStatement(file: unknown, trust: Trust): Statement {
     if (entry.certificate)
       certificates.set(entry.lane, parseCertificate(bytesOf(entry.certificate), genesis));
     const proven = parse(bytesOf(entry.proof), readProvenEntry);
-    const history = historyOf(statement, proven.window.item.lane);
+    const listing = listingOf(statement, proven.window.item);
     const certificate = certificates.get(entry.lane);
-    ensure(history && certificate, "a decision has no certificate");
+    ensure(certificate, "a decision has no certificate");
+    ensure(listing, "a decision is not among those counted");
     if (entry.outcome_proof) {
       const { status } = statement.board;
       const word = parseOutcomes(
         bytesOf(entry.outcome_proof),
         trustFor(entry.outcome_proof),
         status,
-        history.window.sealedUtcMs,
+        historyOf(statement, listing.lane)?.window.sealedUtcMs ?? 0,
       );
       ensure(word.lane === entry.lane, "the word on a payment is for another lane");
       words.set(entry.lane, word);
     }
     const key = entry.key ? bytesOf(entry.key) : undefined;
-    history.accept(certificate, proven, key).word = words.get(entry.lane);
+    listing.accept(certificate, proven, key).word = words.get(entry.lane);
   }
   ensureOneBoard(statement);
   statement.receipts = itemsOf(saved.broken_receipts ?? []).map((text) =>
     checkReceipt(String(text), genesis, latestStatus(statement)),
   );
   ensure(
-    statement.version > 1 || statement.lanes.every((history) => history.misnumbered().length === 0),
+    statement.version > 1 || misnumberedIn(listingsOf(statement)).length === 0,
     "a decision is repeated or out of order",
   );
   ensure(
@@ -312,10 +319,8 @@ function dropUnlistedWords(statement: Statement, trust: Trust): void {
     return undefined;
   };
   believed(statement.relevant);
-  for (const history of statement.lanes) {
-    history.census = believed(history.census);
-    for (const entry of history.entries) entry.word = believed(entry.word);
-  }
+  for (const history of statement.lanes) history.census = believed(history.census);
+  for (const entry of entriesOf(statement)) entry.word = believed(entry.word);
 }
 
 function parseConviction(bytes: Bytes, genesis: Genesis): CertifiedConviction {

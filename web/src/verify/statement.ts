@@ -2,7 +2,15 @@
 import type { Certificate, Genesis, Status } from "./board.ts";
 import { type CertifiedConviction, heldUpSlot, namesTag } from "./conviction.ts";
 import { type Decision, KIND_CODES } from "./decision.ts";
-import { type Entry, type Gap, type LaneHistory, outcomeOf, returnedOf } from "./history.ts";
+import {
+  type Entry,
+  type Gap,
+  type LaneHistory,
+  Listing,
+  misnumberedIn,
+  outcomeOf,
+  returnedOf,
+} from "./history.ts";
 import { type Held, Holds, type Told } from "./holds.ts";
 import { WINDOW_SIZE } from "./merkle.ts";
 import { isSignedByLeavers, latestStatus } from "./moment.ts";
@@ -21,6 +29,8 @@ export interface Statement {
   board: Certificate;
   /** One for each lane that has a count, by rising lane. */
   lanes: LaneHistory[];
+  /** An operator can keep a count from being proved. These hold what was sealed beyond one. */
+  beyond: Listing[];
   /** The operator's convictions, whomever they concern, oldest first. */
   convictions: CertifiedConviction[];
   /** A watch's word that stands for the convictions that are not listed. */
@@ -78,10 +88,32 @@ export function historyOf(statement: Statement, lane: number): LaneHistory | und
   return statement.lanes.find((history) => history.window.lane === lane);
 }
 
+export function listingsOf({ lanes, beyond }: Statement): Listing[] {
+  return [...lanes, ...beyond];
+}
+
+/** Gives each stale lane a listing of its later windows. A newer count takes over what it spans. */
+export function listBeyondCounts(statement: Statement): void {
+  const { board, tag } = statement;
+  const listed = statement.beyond.flatMap(({ entries }) => entries);
+  statement.beyond = lanesToCount(board, [])
+    .map((lane) => {
+      const counted = historyOf(statement, lane)?.windows ?? 0;
+      return new Listing(tag, lane, counted, sealedWindows(board, lane));
+    })
+    .filter(({ fromWindow, windows }) => fromWindow < windows);
+  for (const { window, certificate, proven, opened } of listed)
+    listingOf(statement, window)?.accept(certificate, proven, opened?.key);
+}
+
+export function listingOf(statement: Statement, window: { lane: number; window: number }) {
+  return listingsOf(statement).find((each) => each.lane === window.lane && each.spans(window));
+}
+
 /** Oldest first. */
 export function entriesOf(...statements: Statement[]): Entry[] {
   return statements
-    .flatMap(({ lanes }) => lanes)
+    .flatMap(listingsOf)
     .flatMap((history) => history.entries)
     .sort(
       (a, b) =>
@@ -117,16 +149,19 @@ export function offencesIn(statement: Statement, citedAlone = false): CertifiedC
   return statement.convictions.filter(
     ({ proven }) =>
       namesTag(proven.item, statement.tag) ||
-      statement.lanes.some(({ window, entries }) =>
-        entries.some(({ leaf }) => heldUpSlot(proven.item, window.lane, leaf.slot, citedAlone)),
+      listingsOf(statement).some(({ lane, entries }) =>
+        entries.some(({ leaf }) => heldUpSlot(proven.item, lane, leaf.slot, citedAlone)),
       ),
   );
 }
 
 /** The entry in a receipt's slot, and whether it is the receipt's own. */
 export function findReceipt(statement: Statement, { part, leaf }: PublicReceipt) {
-  const history = same(statement.tag, leaf.tag) ? historyOf(statement, part.lane) : undefined;
-  const inSlot = history?.entries.find((entry) => entry.leaf.slot === part.slot);
+  const own = same(statement.tag, leaf.tag) ? statement : undefined;
+  const history = own && historyOf(own, part.lane);
+  const listing =
+    own && listingOf(own, { lane: part.lane, window: Math.floor(part.slot / WINDOW_SIZE) });
+  const inSlot = listing?.entries.find((entry) => entry.leaf.slot === part.slot);
   const isOwn =
     inSlot?.leaf.ordinal === leaf.ordinal && same(inSlot.leaf.commitment, leaf.commitment);
   const expected = !!history && Math.floor(part.slot / WINDOW_SIZE) < history.windows;
@@ -169,6 +204,7 @@ export function verdictOn(statement: Statement): Verdict {
     (lane) => (historyOf(statement, lane)?.windows ?? 0) < windowsToCount(board, lane),
   );
   const latest = latestStatus(statement);
+  const entries = listingsOf(statement).flatMap((listing) => listing.entries);
   const found = {
     asOfMs: asOfMs(statement),
     later: lanes
@@ -201,11 +237,11 @@ export function verdictOn(statement: Statement): Verdict {
       (history) => history.census && !history.agreesWith(history.census),
     ),
     unwatchedLanes: lanesWhere((history) => statement.version > 1 && !history.census),
-    unreadable: lanes.flatMap((history) => history.entries).filter((entry) => !entry.opened).length,
+    unreadable: entries.filter((entry) => !entry.opened).length,
     uncounted: new Set(
       lanes.flatMap(({ entries, count }) => entries.filter((entry) => entry.leaf.ordinal > count)),
     ),
-    misnumbered: new Set(lanes.flatMap((history) => history.misnumbered())),
+    misnumbered: new Set(misnumberedIn(listingsOf(statement))),
   };
   const faults = [
     gaps.length,

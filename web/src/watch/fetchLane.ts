@@ -1,12 +1,12 @@
 // One lane of a statement: the sealed count, the entries, and the watches' word on them.
 import { base64 } from "@scure/base";
-import type { Status } from "../verify/board.ts";
 import type { Passbook } from "../verify/decision.ts";
 import { bytesOf, type Fields } from "../verify/fields.ts";
-import { type Entry, LaneHistory, parsePage } from "../verify/history.ts";
+import { type Entry, LaneHistory, type Listing, parsePage } from "../verify/history.ts";
+import { WINDOW_SIZE } from "../verify/merkle.ts";
 import { ensureCurrent } from "../verify/moment.ts";
 import { isMalformed } from "../verify/receipt.ts";
-import { sealedWindows } from "../verify/statement.ts";
+import { historyOf, type Statement, sealedWindows } from "../verify/statement.ts";
 import { ensure, same } from "../verify/wire.ts";
 import { type Census, OUTCOMES_A_WORD, parseCensus, parseOutcomes } from "../verify/word.ts";
 import { noAnswer, pause, Unreachable, type Watch } from "./watch.ts";
@@ -131,7 +131,7 @@ export class LaneFetch {
     for (const { watch, census } of current ?? []) {
       if (history.agreesWith(census)) continue;
       await this.watches
-        .one(watch, () => this.readLeaves(watch, history, census))
+        .one(watch, () => this.readLeaves(watch, history, census.leaves))
         .catch((error: unknown) => {
           if (error instanceof Unreachable) unshown.push(census);
           noAnswer(error);
@@ -144,8 +144,20 @@ export class LaneFetch {
       heard.at(-1);
   }
 
+  /** Takes what any watch lists of the windows that no count spans. */
+  async beyond(listing: Listing, fromOrdinal: number): Promise<void> {
+    await this.watches
+      .every((watch) => this.readLeaves(watch, listing, Infinity, fromOrdinal))
+      .catch(noAnswer);
+  }
+
   /** Gives entries the payment side's word, up to the first failure. Returns those that got it. */
-  async outcomes(history: LaneHistory, board: Status, wanted = history.entries): Promise<Entry[]> {
+  async outcomes(
+    statement: Statement,
+    wanted: Entry[],
+    board = statement.board.status,
+  ): Promise<Entry[]> {
+    const countedAtMs = historyOf(statement, this.lane)?.window.sealedUtcMs ?? 0;
     const sound = wanted.filter(({ leaf }) => !isMalformed(leaf));
     // The newest go first: their outcome is the most wanted.
     for (let end = sound.length; end > 0; end -= OUTCOMES_A_WORD) {
@@ -153,12 +165,7 @@ export class LaneFetch {
       const ask = async (watch: Watch) => {
         const slots = entries.map((entry) => entry.leaf.slot);
         const reply = await this.ask(watch, "/v1/outcomes", { slots });
-        const word = parseOutcomes(
-          bytesOf(reply.proof),
-          this.watches.trust,
-          board,
-          history.window.sealedUtcMs,
-        );
+        const word = parseOutcomes(bytesOf(reply.proof), this.watches.trust, board, countedAtMs);
         ensure(
           word.lane === this.lane &&
             word.byLeafHash.size === entries.length &&
@@ -178,9 +185,18 @@ export class LaneFetch {
     return sound;
   }
 
-  private async readLeaves(watch: Watch, history: LaneHistory, census: Census): Promise<void> {
-    const place = { from_slot: 0, from_ordinal: 1, limit: PAGE_ENTRIES };
-    for (let read = 0; read < census.leaves; ) {
+  private async readLeaves(
+    watch: Watch,
+    history: Listing,
+    most: number,
+    fromOrdinal = 1,
+  ): Promise<void> {
+    const place = {
+      from_slot: history.fromWindow * WINDOW_SIZE,
+      from_ordinal: fromOrdinal,
+      limit: PAGE_ENTRIES,
+    };
+    for (let read = 0; read < most; ) {
       const reply = await this.askCensus(watch, history, place);
       const taken = this.take(history, pageIn(reply, watch));
       if (taken.length === 0) return;
@@ -193,9 +209,9 @@ export class LaneFetch {
     }
   }
 
-  private take(history: LaneHistory, page: ReturnType<typeof parsePage>): Entry[] {
+  private take(history: Listing, page: ReturnType<typeof parsePage>): Entry[] {
     return page.entries
-      .filter(({ window }) => window.item.window < history.windows)
+      .filter(({ window }) => history.spans(window.item))
       .map((entry) =>
         history.accept(page.certificate, entry, this.passbook.bodyKey(entry.body.salt)),
       );
@@ -210,7 +226,7 @@ export class LaneFetch {
     return pageIn(reply, watch);
   }
 
-  private askCensus(watch: Watch, history: LaneHistory, place: Fields): Promise<Fields> {
+  private askCensus(watch: Watch, history: Listing, place: Fields): Promise<Fields> {
     return this.ask(watch, "/v1/census", { windows: history.windows, ...place });
   }
 

@@ -21,12 +21,11 @@ export async function fetchOutcomesAgain(
   // A board node can be a block behind the one that answered for the statement.
   const status = fetched.height < statement.board.status.height ? statement.board.status : fetched;
   const answered = await Promise.all(
-    statement.lanes.map((history) => {
-      const { lane } = history.window;
+    [...new Set(entries.map(({ window }) => window.lane))].map((lane) => {
       const own = [...new Set(entries)]
         .filter(({ window }) => window.lane === lane)
         .sort((a, b) => a.leaf.slot - b.leaf.slot);
-      return new LaneFetch(watches, passbook, lane).outcomes(history, status, own);
+      return new LaneFetch(watches, passbook, lane).outcomes(statement, own, status);
     }),
   );
   return new Set(isStale(status) ? [] : answered.flat());

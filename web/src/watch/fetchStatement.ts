@@ -2,9 +2,13 @@ import { milestonesOf, seatChangesIn } from "../verify/amendments.ts";
 import type { Certificate } from "../verify/board.ts";
 import type { CertifiedConviction } from "../verify/conviction.ts";
 import type { Passbook } from "../verify/decision.ts";
+import { LaneHistory } from "../verify/history.ts";
 import { ensureOneBoard, latestStatus } from "../verify/moment.ts";
 import {
+  historyOf,
   lanesToCount,
+  listBeyondCounts,
+  listingsOf,
   noteConvictions,
   type Statement,
   verdictOn,
@@ -77,6 +81,7 @@ export async function fetchStatement(
     tag: passbook.tag,
     board: record.certificate,
     lanes: [],
+    beyond: [],
     convictions: [],
     unfetchedFrom: new Map(),
     receipts: [],
@@ -149,11 +154,17 @@ export async function confirm(
   record: OperatorRecord,
   statement: Statement,
 ): Promise<void> {
+  listBeyondCounts(statement);
   await Promise.all(
-    statement.lanes.map(async (history) => {
-      const lane = new LaneFetch(watches, passbook, history.window.lane);
-      await lane.census(history);
-      await lane.outcomes(history, statement.board.status);
+    listingsOf(statement).map(async (listing) => {
+      const lane = new LaneFetch(watches, passbook, listing.lane);
+      if (listing instanceof LaneHistory) await lane.census(listing);
+      else
+        await lane.beyond(
+          listing,
+          (historyOf(statement, listing.lane)?.entries.at(-1)?.leaf.ordinal ?? 0) + 1,
+        );
+      await lane.outcomes(statement, listing.entries);
     }),
   );
   noteConvictions(statement, record.convictions ?? []);

@@ -13,6 +13,7 @@ import { LaneHistory, readProvenCount, readProvenEntry } from "../verify/history
 import type { PublicPart } from "../verify/receipt.ts";
 import {
   historyOf,
+  listBeyondCounts,
   noteConvictions,
   type Statement,
   verdictOn,
@@ -246,5 +247,6 @@ function addAnswer(
   statement.lanes = [...statement.lanes.filter((each) => each !== history), newer].sort(
     (a, b) => a.window.lane - b.window.lane,
   );
+  listBeyondCounts(statement);
   return true;
 }

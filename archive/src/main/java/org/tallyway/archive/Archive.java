@@ -32,7 +32,9 @@ import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
 import org.tallyway.archive.window.CutChains;
 import org.tallyway.archive.window.EntryRefill;
+import org.tallyway.archive.window.Lacking;
 import org.tallyway.archive.window.LastResort;
+import org.tallyway.archive.window.LateLeaves;
 import org.tallyway.archive.window.LossSearch;
 import org.tallyway.archive.window.LossSurvey;
 import org.tallyway.archive.window.Misnumbered;
@@ -46,6 +48,7 @@ import org.tallyway.archive.window.TagLeaves;
 import org.tallyway.archive.window.WindowStore;
 import org.tallyway.archive.window.WindowWriter;
 import org.tallyway.objects.StoredObjects;
+import org.tallyway.protocol.archive.LackedEntries;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.counts.CountProof;
@@ -156,7 +159,7 @@ public final class Archive implements AutoCloseable {
     scrubber = new Scrubber(history);
     byOrdinal = new OrdinalIndex(index, windows, counts);
     misnumbered = new MisnumberedIndex(index, windows);
-    byTag = new TagLeaves(lane, windows, counts, byOrdinal, misnumbered);
+    byTag = new TagLeaves(lane, windows, counts, byOrdinal, misnumbered, lateLeaves());
     shown = new ShownLeaves(index, windows.writtenOff);
     var accounts = new OpenAccounts(counts);
     ordinals = new Ordinals(accounts, this::readCounts);
@@ -370,6 +373,11 @@ public final class Archive implements AutoCloseable {
     return writer.append(entries);
   }
 
+  /** How many rows a tag's bucket of the counts has, with the open windows'. For the writer. */
+  public int rowsBeside(Hash tag) {
+    return writer.rowsBeside(tag);
+  }
+
   /** Has the accounts of entries that will soon be appended read in the background. Any thread. */
   public void expect(List<RawEntry> entries, long firstSlot) {
     expected.add(entries, firstSlot);
@@ -483,6 +491,18 @@ public final class Archive implements AutoCloseable {
                     .toList());
   }
 
+  /**
+   * Which of those entries are lost here. Only a log says, and only of a sealed window. It may race
+   * with {@link #close}.
+   */
+  public Optional<LackedEntries> lacking(long firstSlot, int limit) {
+    return whileOpen(
+        () ->
+            keepsSpare && Windows.windowOf(firstSlot) < sealedWindows()
+                ? Optional.of(Lacking.among(windows, firstSlot, limit))
+                : Optional.empty());
+  }
+
   /** That of a used slot in a sealed window, even if its entry was given up. */
   public Hash leafHash(long slot) {
     return windows.reader(Windows.windowOf(slot)).leafHash(Windows.indexOf(slot));
@@ -567,7 +587,7 @@ public final class Archive implements AutoCloseable {
 
   /**
    * A count under this archive's own root for a sealed window: the newest, or any that a demand can
-   * still name. It reads the disk.
+   * still name. It reads the disk. A crowded bucket gives none.
    */
   public Optional<CountProof> countProof(Hash tag, long window) {
     return window >= 0 && window < sealedWindows()
@@ -575,7 +595,14 @@ public final class Archive implements AutoCloseable {
         : Optional.empty();
   }
 
-  /** The same for a page of counts. */
+  /** See {@link CountsMap#sample}. */
+  public Optional<CountProof> countSample(Hash tag, long window) {
+    return window >= 0 && window < sealedWindows()
+        ? unlessUnderRepair(() -> counts.sample(tag, window, windows.sealed(window).countsRoot()))
+        : Optional.empty();
+  }
+
+  /** As {@link #countProof}, for a page of counts. */
   public Optional<CountsPage> countsPage(int index, long window) {
     return window >= 0 && window < sealedWindows()
         ? unlessUnderRepair(() -> counts.page(index, window, windows.sealed(window).countsRoot()))
@@ -675,6 +702,11 @@ public final class Archive implements AutoCloseable {
   /** For a watch, whose mirror may go without some entries of a window. */
   public PageEnds pageEnds() {
     return new PageEnds(index, windows);
+  }
+
+  /** For a watch, which may get a leaf after it has gone without it. */
+  public LateLeaves lateLeaves() {
+    return new LateLeaves(index);
   }
 
   public Notes notes() {

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.tallyway.archive.counts.GainedRows;
 import org.tallyway.archive.counts.OpenAccounts;
-import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 
 /**
@@ -14,7 +14,6 @@ import org.tallyway.protocol.crypto.Hash;
  * {@link #fetch fetches} the accounts first.
  */
 public final class Ordinals {
-  private static final int PAGE = 256;
 
   /** Runs a step on the counts, and again whenever pages that it lacked have been borrowed. */
   interface Reader {
@@ -24,8 +23,7 @@ public final class Ordinals {
   private final OpenAccounts accounts;
   private final Reader reader;
 
-  /** How many tags each bucket has gained since the archive was opened. */
-  private final int[][] gained = new int[CountsTree.BUCKETS / PAGE][];
+  private final GainedRows gained = new GainedRows();
 
   Ordinals(OpenAccounts accounts, Reader reader) {
     this.accounts = accounts;
@@ -59,8 +57,7 @@ public final class Ordinals {
             account ->
                 account.last() > 0
                     ? new Standing.Known()
-                    : new Standing.New(
-                        account.bucketRowsAtOpen() + gainedBy(CountsTree.bucketOf(tag))));
+                    : new Standing.New(account.bucketRowsAtOpen() + gained.beside(tag)));
   }
 
   /** Whether a tag has taken an ordinal. */
@@ -83,17 +80,8 @@ public final class Ordinals {
 
   /** Notes an ordinal that the open window holds. */
   void taken(Hash tag, long ordinal) {
-    int bucket = CountsTree.bucketOf(tag);
     if (ordinal == 1) {
-      if (gained[bucket / PAGE] == null) {
-        gained[bucket / PAGE] = new int[PAGE];
-      }
-      gained[bucket / PAGE][bucket % PAGE]++;
+      gained.add(tag);
     }
-  }
-
-  private int gainedBy(int bucket) {
-    int[] page = gained[bucket / PAGE];
-    return page == null ? 0 : page[bucket % PAGE];
   }
 }

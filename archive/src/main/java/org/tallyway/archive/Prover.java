@@ -284,7 +284,7 @@ public final class Prover {
   /**
    * A tag's count, and its entries among the {@code limit} ordinals from {@code first} on. An entry
    * beyond the count is shown too: it was sealed under a counts root that this archive disputes.
-   * After a long dispute the page has entries and no count.
+   * After a long dispute, or if its bucket is crowded, the page has entries and no count.
    */
   public Optional<StatementPage> statement(Hash tag, long first, int limit) {
     return statement(tag, first, limit, Runnable::run);
@@ -296,7 +296,9 @@ public final class Prover {
       return Optional.of(new StatementPage(certificate(), lane, Optional.empty(), List.of()));
     }
     Optional<ProvenCount> count = count(tag);
-    if (count.isEmpty() && (provableWindows == 0 || agreesOnCounts(provableWindows - 1))) {
+    if (count.isEmpty()
+        && (provableWindows == 0
+            || (agreesOnCounts(provableWindows - 1) && !counts.isCrowded(tag)))) {
       // This copy is only behind or ahead of the board, and another can give a whole page.
       return Optional.empty();
     }

@@ -83,6 +83,9 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--cheats", description = "Run a watch against an operator that mixes misdeeds.")
   boolean cheats;
 
+  @Option(names = "--large", description = "With --cheats: sizes that no honest log reaches.")
+  boolean large;
+
   private final Map<String, Long> counts = new TreeMap<>();
   private long ran;
   private long failed;
@@ -119,7 +122,7 @@ public final class Simulate implements Callable<Integer> {
       return grow ? LiarRun.runReplacing(seed, false, lines) : LiarRun.run(seed, lines);
     }
     if (cheats) {
-      return Cheating.run(seed, lines);
+      return Cheating.run(seed, large, lines);
     }
     if (files) {
       return Simulation.runWithFiles(seed, lines);

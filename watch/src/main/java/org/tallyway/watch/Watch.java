@@ -240,7 +240,8 @@ public final class Watch {
             world.vouchKey(),
             lane.loop(),
             new SplittableRandom(world.random().nextLong()),
-            new Sources(lane.sources(), new PartyCopies(world.board(), reach, lane.loop())),
+            new Sources(
+                lane.sources(), new PartyCopies(world.board(), reach, lane.loop()), lane.loop()),
             reach,
             prosecutor,
             new LostLeaves(lane.loop(), prosecutor, world.claims()),

@@ -4,12 +4,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -190,6 +193,112 @@ class LostEntryTest {
     var census =
         rig.watch.lanes().getFirst().archive().prove(prover -> prover.census(Hash.ZERO, 9));
     assertEquals(0, census.orElseThrow().leaves());
+  }
+
+  @Test
+  void nothingIsGivenUpWhileTheLogIsDown() {
+    Rig rig = rig(1);
+    Entry lost = rig.log.decide(QUIET);
+    rig.losePaid(lost);
+    rig.decide(300);
+    rig.runHonestly(30);
+    rig.servers.forEach(server -> server.down = true);
+    rig.ledger.unchecked.clear();
+    assertTrue(rig.clock.await(rig.watch.clear()));
+    rig.runHonestly(35);
+    assertEquals(3, rig.report().auditedWindows());
+
+    rig.servers.forEach(server -> server.down = false);
+    rig.runHonestly(5);
+
+    assertVouchesForAllBut(rig, new Vouch.Span(3, 3));
+    assertEquals(List.of(0), withoutBodies(rig));
+  }
+
+  @Test
+  void anEntryThatOneReplicaDoesNotSayItLacksIsWaitedFor() {
+    Rig rig = rig(1);
+    rig.losePaid(rig.log.decide(QUIET));
+    long slot = rig.log.decide(QUIET + 1).leaf().slot();
+    rig.servers.getFirst().lostSlots.add(slot);
+    rig.servers.forEach(server -> server.withheldSlot = slot);
+    convictAndClear(rig);
+    rig.runHonestly(5);
+
+    rig.servers.forEach(server -> server.withheldSlot = -1);
+    rig.runHonestly(2);
+
+    assertVouchesForAllBut(rig, new Vouch.Span(3, 3));
+    assertEquals(List.of(0), withoutBodies(rig));
+  }
+
+  /**
+   * Under a bond, silence is waited out for half a deadline, and a hung source for a few seconds.
+   */
+  @ParameterizedTest
+  @CsvSource({"true, false, 2", "true, true, 8", "false, false, 14", "false, true, 18"})
+  void anyRunsOfLostEntriesArePassedInSecondsAndNoOtherIsGivenUp(
+      boolean logSays, boolean oneHangs, int seconds) {
+    Rig rig = rig(1);
+    var lost = new ArrayList<Integer>();
+    boolean losing = true;
+    for (int index = 0; index < 1000; index++) {
+      Entry entry = rig.log.decide(rig.random.nextInt(Rig.ACCOUNTS));
+      if (losing) {
+        rig.lose(entry);
+        rig.servers.getLast().shownSlots.add(entry.leaf().slot());
+        lost.add(index);
+      }
+      losing ^= rig.random.nextInt(60) == 0;
+    }
+    rig.servers.forEach(server -> server.saysWhatItLacks = logSays);
+    convictAndClear(rig);
+    rig.board.postBond();
+    if (oneHangs) {
+      rig.servers.getFirst().spoiler = _ -> new CompletableFuture<>();
+    }
+
+    rig.runHonestly(seconds);
+
+    assertVouchesForAllBut(rig, new Vouch.Span(3, 3));
+    assertEquals(lost, withoutBodies(rig));
+    assertEquals(Long.MAX_VALUE, rig.watch.lanes().getFirst().wholeWindows());
+  }
+
+  /** The indexes of window 3 at which the mirror has no entry. */
+  private static List<Integer> withoutBodies(Rig rig) {
+    List<RawEntry> held =
+        rig.watch.lanes().getFirst().archive().entries(Windows.firstSlot(3), Windows.SIZE);
+    return IntStream.range(0, held.size())
+        .filter(index -> held.get(index).body().isEmpty())
+        .boxed()
+        .toList();
+  }
+
+  @Test
+  void theCensusGoesOnAsFarAsTheLostLeavesHaveCome() {
+    Rig rig = rig(1);
+    Entry first = rig.log.decide(QUIET);
+    rig.lose(first);
+    rig.runHonestly(1);
+    Entry second = rig.log.decide(QUIET + 1);
+    rig.lose(second);
+    convictAndClear(rig);
+    rig.runHonestly(60);
+    LongSupplier whole = () -> rig.watch.lanes().getFirst().wholeWindows();
+    assertEquals(3, whole.getAsLong());
+
+    rig.servers.getLast().shownSlots.add(first.leaf().slot());
+    rig.runHonestly(10);
+    rig.servers.getLast().shownSlots.clear();
+    rig.crashWatch();
+    rig.runHonestly(10);
+    assertEquals(4, whole.getAsLong());
+
+    rig.servers.getLast().shownSlots.add(second.leaf().slot());
+    rig.runHonestly(10);
+    assertEquals(Long.MAX_VALUE, whole.getAsLong());
+    assertVouchesForAllBut(rig, new Vouch.Span(3, 4));
   }
 
   @Test

@@ -69,6 +69,7 @@ import org.tallyway.protocol.window.Seal;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.window.WindowState;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.testkit.SimulatedLoop;
 import org.tallyway.watch.board.BoardAccount;
@@ -416,7 +417,7 @@ final class PaperBoard implements BoardApi, BoardFacts {
       filed =
           OpenDemand.confirmed(
               demand,
-              postdated.contains(demand.id()) ? bondNumber : 1,
+              postdated.contains(demand.id()) || asksOnlyForANamedCount(demand) ? bondNumber : 1,
               sealedWindows(demand.lane()),
               timeMs(),
               height,
@@ -429,6 +430,12 @@ final class PaperBoard implements BoardApi, BoardFacts {
         : new Progress.Open(
             new Proven<>(
                 new Notice(Notice.Event.FILED, demand.id(), 0, filed.deadlineMs()), 0, List.of()));
+  }
+
+  private static boolean asksOnlyForANamedCount(Demand demand) {
+    return demand instanceof Demand.NthEntry asked
+        && asked.namesSeal()
+        && asked.ordinal() == Decoder.MAX_NUMBER;
   }
 
   @Override

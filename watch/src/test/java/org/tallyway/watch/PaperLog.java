@@ -102,6 +102,16 @@ final class PaperLog {
     return entry;
   }
 
+  /** Gives so many made-up accounts in an account's bucket of the counts their first entries. */
+  void crowd(int account, int others) {
+    long bucket = passbook(account).tag().w0();
+    Body body = entry(-1, -1).body();
+    for (int other = 0; other < others; other++) {
+      var tag = new Hash(bucket, ++decisions, 0, 0);
+      put(RawEntry.of(new Entry(new Leaf(archive.nextSlot(), tag, 1, body.commitment()), body)));
+    }
+  }
+
   void put(RawEntry entry) {
     put(entry, entry);
   }
@@ -148,11 +158,11 @@ final class PaperLog {
 
   /** Its count of an account, true or not, under its newest seal. */
   Answer.Count count(Hash tag) {
-    return count(tag, books.sealedWindows() - 1);
+    return count(tag, books.sealedWindows() - 1).orElseThrow();
   }
 
-  private Answer.Count count(Hash tag, long window) {
-    return new Answer.Count(lane, window, books.countProof(tag, window).orElseThrow());
+  private Optional<Answer.Count> count(Hash tag, long window) {
+    return books.countProof(tag, window).map(proof -> new Answer.Count(lane, window, proof));
   }
 
   Optional<CountsPage> countsPage(CountsPage.Name name) {
@@ -175,8 +185,7 @@ final class PaperLog {
             .or(
                 () ->
                     open.demand() instanceof Demand.NthEntry asked
-                        ? Optional.of(
-                            count(asked.tag(), asked.namedSeal().orElse(books.sealedWindows() - 1)))
+                        ? count(asked.tag(), asked.namedSeal().orElse(books.sealedWindows() - 1))
                         : Optional.empty())
             .ifPresent(answer -> board.take(open.demand().id(), answer));
       }

@@ -14,6 +14,7 @@ import org.tallyway.archive.Archive;
 import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.protocol.archive.CertifiedLeaves;
 import org.tallyway.protocol.archive.EntryPage;
+import org.tallyway.protocol.archive.LackedEntries;
 import org.tallyway.protocol.archive.LeavesRequest;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Passbook;
@@ -39,6 +40,12 @@ class Server implements ArchiveApi {
 
   int longestPage = EntryPage.MAX_ENTRIES;
 
+  /** It answers nothing at all. */
+  boolean down;
+
+  /** A log of release 0.5.0 does not, and nor does a cheat. */
+  boolean saysWhatItLacks = true;
+
   Server(Supplier<Archive> archive) {
     this.archive = archive;
   }
@@ -51,9 +58,21 @@ class Server implements ArchiveApi {
             archive
                 .get()
                 .prove(prover -> prover.entries(slot, Math.min(limit, longestPage)))
+                .filter(_ -> !down)
                 .filter(page -> lostSlots.subSet(slot, slot + page.bodies().size()).isEmpty())
                 .filter(
                     page -> withheldSlot < slot || withheldSlot >= slot + page.bodies().size())));
+  }
+
+  @Override
+  public CompletableFuture<Optional<LackedEntries>> lacking(
+      WindowRecord window, int first, int limit) {
+    long slot = window.firstSlot() + first;
+    return completedFuture(
+        Optional.of(
+                new LackedEntries(
+                    lostSlots.subSet(slot, slot + limit).stream().map(Windows::indexOf).toList()))
+            .filter(_ -> saysWhatItLacks && !down));
   }
 
   @Override
@@ -65,9 +84,10 @@ class Server implements ArchiveApi {
 
   @Override
   public CompletableFuture<Optional<CertifiedLeaves>> leaves(LeavesRequest request) {
-    if (request.indexes().stream()
-        .map(index -> Windows.firstSlot(request.window()) + index)
-        .anyMatch(slot -> lostSlots.contains(slot) && !shownSlots.contains(slot))) {
+    if (down
+        || request.indexes().stream()
+            .map(index -> Windows.firstSlot(request.window()) + index)
+            .anyMatch(slot -> lostSlots.contains(slot) && !shownSlots.contains(slot))) {
       return completedFuture(Optional.empty());
     }
     return completedFuture(

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.protocol.archive.EntryPage;
 import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.evidence.Offence;
 import org.tallyway.protocol.window.Windows;
 
@@ -36,10 +37,16 @@ class StarvedWatchTest {
     for (int account = WITHHELD; account < WITHHELD + 100; account++) {
       rig.lose(rig.log.decide(account));
     }
-    rig.runHonestly(30);
+    rig.runHonestly(1);
+    // These it gives only on the board, so the mirror is held up after it has passed the loss too.
+    for (int entry = 0; entry < EntryPage.MAX_ENTRIES; entry++) {
+      long slot = rig.log.decide(0).leaf().slot();
+      rig.servers.forEach(server -> server.lostSlots.add(slot));
+    }
+    rig.log.spareMs = 1_000;
+    rig.runHonestly(29);
     assertFalse(rig.board.bondStands());
     rig.board.postBond();
-    rig.log.spareMs = 1_000;
   }
 
   @Test
@@ -86,6 +93,17 @@ class StarvedWatchTest {
     pass(5, 0);
 
     assertLostTo(Offence.MALFORMED_LEAF);
+  }
+
+  @Test
+  void aCrowdedBucketConvicts() {
+    pass(5, 0);
+    assertTrue(rig.forward.exists());
+    rig.log.crowd(NEW, CountsTree.MAX_BUCKET_ROWS + 1);
+
+    pass(5, 0);
+
+    assertLostTo(Offence.MISSED_DEMAND);
   }
 
   @Test
@@ -247,7 +265,7 @@ class StarvedWatchTest {
     assertTrue(rig.board.hasNamedDemandOpen());
   }
 
-  /** Sources that never answer keep the mirror from giving the old entries up. */
+  /** Sources that never answer leave the audit to what is delivered. */
   private void holdTheMirror() {
     rig.servers.forEach(server -> server.spoiler = _ -> new CompletableFuture<>());
   }

@@ -23,11 +23,13 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.archive.Archive;
 import org.tallyway.archive.Prover;
 import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.client.board.BoardApi;
@@ -47,6 +49,8 @@ import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.OutcomeReader;
 import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.counts.CountsPage;
+import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.decision.Body;
@@ -63,6 +67,7 @@ import org.tallyway.protocol.statement.CensusPage;
 import org.tallyway.protocol.statement.CensusRequest;
 import org.tallyway.protocol.statement.Outcomes;
 import org.tallyway.protocol.statement.Pinning;
+import org.tallyway.protocol.statement.ProvenCount;
 import org.tallyway.protocol.statement.ProvenEntry;
 import org.tallyway.protocol.statement.RelevantConvictions;
 import org.tallyway.protocol.statement.Signers;
@@ -469,6 +474,116 @@ class WitnessedStatementTest {
         return completedFuture(Optional.of(WatchWord.sign(said, rig.board.genesis, OTHER_KEY)));
       }
     };
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAccountWhoseCountNobodyCanProveHasEveryEntryListed(boolean logGivesAnOldCount)
+      throws IOException {
+    seal(0);
+    var old = new Server(() -> rig.log.archive).statement(PASSBOOK.lookupToken(), 0, 1, 9);
+    seal(0);
+    assertTrue(rig.vouchesFor(1));
+    ledger.put(sealed.getLast().hash(), PaymentOutcome.PAID);
+    rig.log.crowd(WORKER, CountsTree.MAX_BUCKET_ROWS);
+    seal(0);
+
+    Verdict verdict =
+        fetch(
+            new Server(() -> rig.log.archive) {
+              @Override
+              public CompletableFuture<Optional<StatementPage>> statement(
+                  Hash token, int lane, long first, int limit) {
+                return logGivesAnOldCount ? old : super.statement(token, lane, first, limit);
+              }
+            },
+            new Honest(KEY));
+
+    assertAllListed();
+    assertEquals(PaymentOutcome.PAID, outcomes().get(1));
+    assertEquals(List.of("Lane 0 has no count under its newest seal."), verdict.faults());
+    assertFalse(rig.vouchesFor(2));
+    assertRejected(statement -> statement.put("complete", true));
+    Archive mirror = rig.watch.lanes().getFirst().archive();
+    assertEquals(Optional.empty(), mirror.countProof(PASSBOOK.tag(), 2));
+    assertEquals(
+        Optional.empty(),
+        mirror.countsPage(CountsTree.bucketOf(PASSBOOK.tag()) / CountsPage.BUCKETS, 2));
+  }
+
+  @Test
+  void aCountThatIsFarTooHighIsNotPagedThrough() throws IOException {
+    seal(0);
+    Entry real = rig.log.entry(WORKER, 0);
+    Leaf leaf = real.leaf();
+    var high = new Leaf(leaf.slot(), leaf.tag(), 1_000_000_000_000L, leaf.commitment());
+    rig.log.put(RawEntry.of(real), RawEntry.of(new Entry(high, real.body())));
+    sealed.add(leaf);
+    seal();
+    var count =
+        new ProvenCount(
+            rig.log.archive.prove(prover -> Optional.of(prover.record(1))).orElseThrow(),
+            rig.log.count(leaf.tag()).proof());
+    var pages = new AtomicInteger();
+
+    Verdict verdict =
+        fetch(
+            new Server(() -> rig.log.archive) {
+              @Override
+              public CompletableFuture<Optional<StatementPage>> statement(
+                  Hash token, int lane, long first, int limit) {
+                assertTrue(pages.incrementAndGet() < 100);
+                return super.statement(token, lane, first, limit)
+                    .thenApply(
+                        page ->
+                            page.map(
+                                its ->
+                                    new StatementPage(
+                                        its.certificate(), 0, Optional.of(count), its.entries())));
+              }
+            },
+            new Honest(KEY));
+
+    assertAllListed();
+    assertEquals(List.of(new Verdict.Missing(0, 3, high.ordinal())), verdict.missing());
+  }
+
+  /** The watch was cut off from the log for as long as it waited. */
+  @Test
+  void soundEntriesThatAWatchGaveUpAreCountedOnceTheirLeavesCome() throws IOException {
+    seal(0);
+    List<Entry> sound = List.of(rig.log.decide(WORKER), rig.log.decide(WORKER + 2));
+    sound.forEach(rig::lose);
+    giveUpWhatIsLost();
+    rig.crashWatch();
+    seal();
+    assertFalse(fetch(new Honest(KEY)).complete());
+
+    rig.servers.forEach(server -> server.lostSlots.clear());
+    rig.run(10);
+
+    assertTrue(fetch(new Honest(KEY)).complete());
+    assertEquals(List.of(PaymentOutcome.NOT_SENT, PaymentOutcome.NOT_SENT), outcomes());
+    seal(0);
+    rig.crashWatch();
+    seal();
+    assertTrue(fetch(new Honest(KEY)).complete());
+    assertEquals(3, listed.size());
+  }
+
+  @Test
+  void aLateLeafThatReusesAnOrdinalKeepsItsAccountsStatementIncomplete() throws IOException {
+    seal(0);
+    Entry hidden = rig.log.entry(WORKER, -1);
+    rig.log.put(RawEntry.of(hidden));
+    rig.lose(hidden);
+    giveUpWhatIsLost();
+    rig.servers.getFirst().shownSlots.add(hidden.leaf().slot());
+    rig.run(10);
+    seal(0);
+
+    assertEquals(Long.MAX_VALUE, rig.watch.lanes().getFirst().wholeWindows());
+    assertEquals(List.of(0), fetch(new Honest(KEY)).watched().unconfirmedLanes());
   }
 
   @Test

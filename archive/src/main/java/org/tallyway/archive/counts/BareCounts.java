@@ -83,6 +83,15 @@ public final class BareCounts implements AutoCloseable {
     return map.prove(tag, window, root);
   }
 
+  /** See {@link CountsMap#sample}. */
+  public Optional<CountProof> sample(Hash tag, long window, Hash root) {
+    return map.sample(tag, window, root);
+  }
+
+  public boolean isCrowded(Hash tag) {
+    return map.isCrowded(tag);
+  }
+
   /** It waits for the disk. */
   public void save(byte[] marker) {
     CountsMark.Paged mark = map.save(true);

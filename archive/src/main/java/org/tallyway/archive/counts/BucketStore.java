@@ -142,6 +142,22 @@ final class BucketStore implements Stored {
     return whileHeld(() -> page.isBucket() ? bucket(page).rows() : tree.branch(page).content());
   }
 
+  /** How many rows a bucket has. It reads none of them. */
+  int rowsIn(Page bucket) {
+    Branch tile = tree.parentOf(bucket);
+    synchronized (tile) {
+      return tile.rows().rows(bucket.slot());
+    }
+  }
+
+  /** How many it had when the store was opened. */
+  int rowsAtOpenIn(Page bucket) {
+    Branch tile = tree.parentOf(bucket);
+    synchronized (tile) {
+      return tile.rows().rows(bucket.slot()) - tile.rows().grown(bucket.slot());
+    }
+  }
+
   /** See {@link NextHashes#after}. */
   NextHashes.@Nullable Next foreseen(Page page, long[] rows, int rowAt) {
     Branch tile = tree.parentOf(page);

@@ -149,16 +149,20 @@ public final class OpenAccounts {
     return use(window, tag, AccountTable::written);
   }
 
-  /** Returns the link that it replaces. */
-  long write(long window, Hash tag, long count, long link) {
+  /** Returns what it replaces. */
+  Latest write(long window, Hash tag, long count, long link) {
     return use(
         window,
         tag,
         (table, at) -> {
-          long replaced = table.written(at).link();
+          Latest replaced = table.written(at);
           table.write(at, count, link);
           return replaced;
         });
+  }
+
+  int rowsAtOpenBeside(Hash tag) {
+    return sealed.rowsAtOpenBeside(tag);
   }
 
   /** Takes the caller's word on where a tag stands, unless it is in memory. */

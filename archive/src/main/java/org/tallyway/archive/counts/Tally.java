@@ -8,6 +8,7 @@ import org.tallyway.runtime.Halt;
 /** The counts as the writer sees them, and its open window's changes. For one thread. */
 public final class Tally {
   private final OpenAccounts accounts;
+  private final GainedRows gained = new GainedRows();
   private long[] changed = Rows.NONE;
   private long[] replacedLinks = {};
   private int changedEnd;
@@ -42,9 +43,18 @@ public final class Tally {
       changed = Arrays.copyOf(changed, 2 * changedEnd + Rows.LONGS);
       replacedLinks = Arrays.copyOf(replacedLinks, changed.length / Rows.LONGS);
     }
-    replacedLinks[changedEnd / Rows.LONGS] = accounts.write(window, tag, count, link);
+    Latest replaced = accounts.write(window, tag, count, link);
+    if (replaced.count() == 0) {
+      gained.add(tag);
+    }
+    replacedLinks[changedEnd / Rows.LONGS] = replaced.link();
     Rows.put(changed, changedEnd, tag, new Latest(count, link));
     changedEnd += Rows.LONGS;
+  }
+
+  /** How many rows a tag's bucket will have if the open window is sealed now. */
+  public int rowsBeside(Hash tag) {
+    return accounts.rowsAtOpenBeside(tag) + gained.beside(tag);
   }
 
   /** Opens the next window, and returns the changes of the one that ended. */

@@ -142,6 +142,9 @@ public final class ArchiveRoutes {
         .taking("lane", "slot", "limit")
         .get(ArchivePaths.ENTRIES, Routes.Access.PUBLIC, forBinary.running(this::entries));
     routes
+        .taking("lane", "slot", "limit")
+        .get(ArchivePaths.LACKING, Routes.Access.PUBLIC, forBinary.running(this::lacking));
+    routes
         .taking("lane", "from", "to")
         .get(ArchivePaths.CONSISTENCY, Routes.Access.PUBLIC, forJson.running(this::consistency));
   }
@@ -199,14 +202,33 @@ public final class ArchiveRoutes {
   private void entries(Exchange exchange) {
     int lane = shelf.lane(exchange.number("lane"));
     long slot = exchange.number("slot");
-    long limit = Math.min(exchange.number("limit", EntryPage.MAX_ENTRIES), EntryPage.MAX_ENTRIES);
-    require(limit > 0, "'limit' must be 1 or more.");
+    int limit = pageLimit(exchange);
     exchange.reserve(limit * ENTRY_BYTES);
     answer(
         exchange,
         lane,
         ArchivePaths.entries(lane, slot, limit),
-        prover -> prover.entries(slot, (int) limit).map(ArchiveRoutes::binary));
+        prover -> prover.entries(slot, limit).map(ArchiveRoutes::binary));
+  }
+
+  /** It is never forwarded, since it is this node's own word. */
+  private void lacking(Exchange exchange) {
+    int lane = shelf.lane(exchange.number("lane"));
+    long slot = exchange.number("slot");
+    int limit = pageLimit(exchange);
+    respond(
+        exchange,
+        shelf.fetching(
+            lane,
+            archive -> archive.lacking(slot, limit).map(ArchiveRoutes::binary),
+            exchange,
+            readers()));
+  }
+
+  private static int pageLimit(Exchange exchange) {
+    long limit = exchange.number("limit", EntryPage.MAX_ENTRIES);
+    require(limit > 0, "'limit' must be 1 or more.");
+    return (int) Math.min(limit, EntryPage.MAX_ENTRIES);
   }
 
   /** It is never forwarded: the borrower asks each copy itself. */

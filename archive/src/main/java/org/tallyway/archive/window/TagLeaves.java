@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.pack.StoredEntry;
@@ -23,6 +24,9 @@ public final class TagLeaves {
   /** A census is asked about a recent seal. This bounds the reads for one that is not. */
   private static final int MAX_LATER_ENTRIES = 1 << 16;
 
+  /** Each costs a census a few reads. */
+  private static final int MAX_LATE_LEAVES = 4096;
+
   /** Listed with a malformed leaf that came without a body. No key opens it. */
   private static final Body NO_BODY =
       new Body(Hash.ZERO, Bytes.wrap(new byte[Body.SALT_BYTES]), Bytes.wrap(new byte[0]));
@@ -32,13 +36,16 @@ public final class TagLeaves {
   private final CountsMap counts;
   private final OrdinalIndex byOrdinal;
   private final MisnumberedIndex misnumbered;
+  private final LateLeaves late;
 
   public TagLeaves(
       int lane,
       WindowStore windows,
       CountsMap counts,
       OrdinalIndex byOrdinal,
-      MisnumberedIndex misnumbered) {
+      MisnumberedIndex misnumbered,
+      LateLeaves late) {
+    this.late = late;
     this.lane = lane;
     this.windows = windows;
     this.counts = counts;
@@ -46,8 +53,37 @@ public final class TagLeaves {
     this.misnumbered = misnumbered;
   }
 
-  /** Counts the leaves in the first few windows, which must be sealed here, if that can be done. */
+  /**
+   * Counts the leaves in the first few windows, which must be sealed here, if that can be done. It
+   * stops short of the tag's first late leaf, unless those only fill in its ordinals.
+   */
   public Optional<Census> census(Hash tag, long sealedWindows) {
+    var lateOnes = new ArrayList<Leaf>();
+    late.visit(
+        tag,
+        Windows.firstSlot(sealedWindows),
+        leaf -> lateOnes.add(leaf) && lateOnes.size() <= MAX_LATE_LEAVES);
+    Optional<Census> held = censusOfHeld(tag, sealedWindows);
+    if (lateOnes.isEmpty()) {
+      return held;
+    }
+    long highest = lateOnes.getLast().ordinal();
+    return held.filter(its -> its.misnumbered() == 0 && onlyFillIn(lateOnes))
+        .map(its -> new Census(lane, tag, sealedWindows, Math.max(its.leaves(), highest), 0))
+        .or(() -> censusOfHeld(tag, Windows.windowOf(lateOnes.getFirst().slot())));
+  }
+
+  /** If no two leaves share an ordinal, there are no more of them than the highest. */
+  private boolean onlyFillIn(List<Leaf> lateOnes) {
+    return lateOnes.size() <= MAX_LATE_LEAVES
+        && lateOnes.stream().noneMatch(Leaf::standsForMalformed)
+        && IntStream.range(1, lateOnes.size())
+            .allMatch(at -> lateOnes.get(at - 1).ordinal() < lateOnes.get(at).ordinal())
+        && NotFetched.each(lateOnes, leaf -> byOrdinal.leaf(leaf.tag(), leaf.ordinal())).stream()
+            .allMatch(Optional::isEmpty);
+  }
+
+  private Optional<Census> censusOfHeld(Hash tag, long sealedWindows) {
     long endSlot = Windows.firstSlot(sealedWindows);
     return highestOrdinal(tag, endSlot)
         .filter(_ -> misnumbered.isWhole())

@@ -87,6 +87,10 @@ public final class WindowWriter {
     return orderly;
   }
 
+  public int rowsBeside(Hash tag) {
+    return tally.rowsBeside(tag);
+  }
+
   public List<Misnumbered> append(List<RawEntry> entries) {
     requireRoom(entries.size());
     var records = new ArrayList<byte[]>(entries.size());

@@ -4,6 +4,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.protocol.archive.CertifiedLeaves;
 import org.tallyway.protocol.archive.EntryPage;
+import org.tallyway.protocol.archive.LackedEntries;
 import org.tallyway.protocol.archive.LeavesRequest;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.statement.LaneHistory;
@@ -26,6 +27,12 @@ public interface ArchiveApi {
    * used slot. The page has passed {@link EntryPage#check}.
    */
   CompletableFuture<Optional<EntryPage>> entries(WindowRecord window, int firstIndex, int limit);
+
+  /** Which of those entries a log node says that it lacks. No other server says. */
+  default CompletableFuture<Optional<LackedEntries>> lacking(
+      WindowRecord window, int firstIndex, int limit) {
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
 
   /**
    * An account's newest count, and its entries among the {@code limit} ordinals that start at

@@ -18,6 +18,7 @@ import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.archive.ArchivePaths;
 import org.tallyway.protocol.archive.CertifiedLeaves;
 import org.tallyway.protocol.archive.EntryPage;
+import org.tallyway.protocol.archive.LackedEntries;
 import org.tallyway.protocol.archive.LeavesRequest;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.Status;
@@ -107,6 +108,17 @@ public final class HttpArchive implements ArchiveApi {
           page.check(window, firstIndex);
           return page;
         });
+  }
+
+  @Override
+  public CompletableFuture<Optional<LackedEntries>> lacking(
+      WindowRecord window, int firstIndex, int limit) {
+    String path = ArchivePaths.lacking(window.lane(), window.firstSlot() + firstIndex, limit);
+    return ask(
+        window.lane(),
+        PAGE_PATIENCE,
+        server -> Request.get(server, path, PAGE_TIMEOUT),
+        reply -> Decoder.parse(reply, LackedEntries::decode));
   }
 
   @Override

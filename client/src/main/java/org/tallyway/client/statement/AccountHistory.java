@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.crypto.Hash;
@@ -36,6 +37,9 @@ import org.tallyway.protocol.wire.InvalidException;
 /**
  * Checks one account's entries in all lanes against the sealed counts. It keeps only their slots. A
  * fetched statement and a saved one pass through the same checks.
+ *
+ * <p>An operator can keep a lane's count from being proved. The entries beyond the newest count
+ * that is to be had are then taken on their own proofs, and the lane stays stale.
  */
 public final class AccountHistory {
   private final Moment moment;
@@ -45,6 +49,7 @@ public final class AccountHistory {
   private final Map<Long, CertifiedConviction> convictions = new TreeMap<>();
   private final Map<Integer, Long> unfetchedFrom = new TreeMap<>();
   private final Map<Integer, Lane> lanes = new TreeMap<>();
+  private final Map<Integer, Listed> listed = new TreeMap<>();
   private final BrokenReceipts brokenReceipts = new BrokenReceipts();
   private Optional<WatchWord<RelevantConvictions>> relevant = Optional.empty();
   private long entries;
@@ -53,29 +58,35 @@ public final class AccountHistory {
   private long uncounted;
   private long misnumbered;
 
+  /** One lane's entries so far, whether or not its count spans them. */
+  private static final class Listed {
+    final RisingSlots slots = new RisingSlots();
+    @Nullable Certificate lastVerified;
+    long highestOrdinal;
+  }
+
   private static final class Lane {
     final CertifiedCount count;
     final LaneHistory history;
-    Certificate lastVerified;
     final List<WatchWord<Census>> censuses = new ArrayList<>();
     final Set<WatchWord<Census>> cutShort = new HashSet<>();
-    final RisingSlots slots = new RisingSlots();
-    long highestOrdinal;
+
+    /** How many entries have come from the windows that the count spans. */
+    long leaves;
 
     Lane(CertifiedCount count, LaneHistory history) {
       this.count = count;
       this.history = history;
-      lastVerified = count.certificate();
     }
 
     boolean isConfirmedBy(WatchWord<Census> word) {
-      return word.message().windows() == count.windows() && word.message().leaves() == slots.size();
+      return word.message().windows() == count.windows() && word.message().leaves() == leaves;
     }
 
     /** Whether this watch may be the honest one, and know of a leaf that is not listed. */
     boolean isDoubtedBy(WatchWord<Census> word) {
       return word.message().windows() < count.windows()
-          || (word.message().leaves() > slots.size() && cutShort.contains(word));
+          || (word.message().leaves() > leaves && cutShort.contains(word));
     }
 
     /** A doubt outweighs any watch that agrees. A count that its watch cannot back does not. */
@@ -159,29 +170,22 @@ public final class AccountHistory {
    */
   StatementEntry accept(CertifiedEntry proof, Optional<Hash> key) {
     WindowRecord window = proof.entry().window();
-    Lane lane = counted(window.lane());
+    Listed lane = listedIn(window.lane());
     if (!proof.certificate().equals(lane.lastVerified)) {
       moment.verify(proof.certificate());
     }
     // Kept even if equal, so that the rest of its page compares by identity.
     lane.lastVerified = proof.certificate();
-    Status status = proof.certificate().status();
     Leaf leaf = proof.leaf();
     require(leaf.slot() > lane.slots.last(), "the entry is repeated or out of order");
-    boolean counted = leaf.ordinal() <= lane.history.count();
-    if (counted && leaf.ordinal() >= lane.history.nextOrdinal()) {
-      lane.history.accept(proof.entry(), status);
+    boolean counted = true;
+    if (window.window() < countedWindows(window.lane())) {
+      counted = holdAgainstCount(proof, counted(window.lane()));
     } else {
-      if (leaf.standsForMalformed()) {
-        // Nobody owes its body, and the leaf alone shows the offence.
-        proof.entry().sealed().verify(status);
-      } else {
-        proof.entry().verify(status);
-      }
       require(
-          leaf.tag().equals(tag) && window.window() <= lane.count.window().window(),
+          window.window() < sealedWindows(board().status(), window.lane()),
           "the entry is not among those counted");
-      lane.history.found(leaf.ordinal());
+      verifyAlone(proof);
     }
     Optional<StatementEntry.Opened> opened =
         key.flatMap(its -> open(leaf, proof.entry().body(), its));
@@ -198,6 +202,31 @@ public final class AccountHistory {
             proof, leaf, opened, counted, reused, PaymentOutcome.UNKNOWN, Optional.empty());
     brokenReceipts.compareWith(entry);
     return entry;
+  }
+
+  /** Says whether the count takes the entry in. */
+  private boolean holdAgainstCount(CertifiedEntry proof, Lane lane) {
+    long ordinal = proof.leaf().ordinal();
+    boolean counted = ordinal <= lane.history.count();
+    if (counted && ordinal >= lane.history.nextOrdinal()) {
+      lane.history.accept(proof.entry(), proof.certificate().status());
+    } else {
+      verifyAlone(proof);
+      lane.history.found(ordinal);
+    }
+    lane.leaves++;
+    return counted;
+  }
+
+  private void verifyAlone(CertifiedEntry proof) {
+    Status status = proof.certificate().status();
+    if (proof.leaf().standsForMalformed()) {
+      // Nobody owes its body, and the leaf alone shows the offence.
+      proof.entry().sealed().verify(status);
+    } else {
+      proof.entry().verify(status);
+    }
+    require(proof.leaf().tag().equals(tag), "the entry is not among those counted");
   }
 
   /** Takes a census, or refuses one that is false or about something else. */
@@ -232,6 +261,11 @@ public final class AccountHistory {
   /** Notes that no server answered for a lane's entries from that ordinal on. */
   void couldNotFetch(int lane, long firstOrdinal) {
     unfetchedFrom.put(lane, firstOrdinal);
+  }
+
+  /** Notes that a watch has answered for a lane for which nobody gave a count. */
+  void wasAnsweredAfterAll(int lane) {
+    unfetchedFrom.remove(lane);
   }
 
   /** Takes a conviction, whomever it concerns, or refuses one that is false or repeated. */
@@ -283,14 +317,13 @@ public final class AccountHistory {
   private boolean isConcernedBy(CertifiedConviction conviction, boolean citedAlone) {
     return conviction.names(tag)
         || (citedAlone ? conviction.cited() : conviction.heldUp())
-            .filter(held -> lanes.containsKey(held.lane()))
-            .filter(held -> counted(held.lane()).slots.anyAmong(held.first(), held.count()))
+            .filter(held -> listedIn(held.lane()).slots.anyAmong(held.first(), held.count()))
             .isPresent();
   }
 
   /** Refuses outcomes that are false, old or about another lane. */
   void check(WatchWord<Outcomes> word, int lane) {
-    long sealedUtcMs = counted(lane).count.window().sealedUtcMs();
+    long sealedUtcMs = lanes.containsKey(lane) ? counted(lane).count.window().sealedUtcMs() : 0;
     Outcomes outcomes =
         signersFor.apply(word).verify(word, board().status(), sealedUtcMs, genesis());
     require(outcomes.lane() == lane, "the outcomes are about another lane");
@@ -305,7 +338,11 @@ public final class AccountHistory {
 
   /** The lowest ordinal that may follow a lane's entries so far in an honest log. */
   long nextOrdinal(int lane) {
-    return counted(lane).highestOrdinal + 1;
+    return listedIn(lane).highestOrdinal + 1;
+  }
+
+  private Listed listedIn(int lane) {
+    return listed.computeIfAbsent(lane, _ -> new Listed());
   }
 
   private Lane counted(int number) {
@@ -416,7 +453,8 @@ public final class AccountHistory {
             missing.isEmpty() && unfetched.isEmpty() && stale.isEmpty() && unreadable == 0));
   }
 
-  private long countedWindows(int number) {
+  /** How many of a lane's windows its count spans, or 0 without one. */
+  long countedWindows(int number) {
     Lane lane = lanes.get(number);
     return lane == null ? 0 : lane.count.windows();
   }

@@ -17,6 +17,7 @@ import org.tallyway.protocol.statement.CensusRequest;
 import org.tallyway.protocol.statement.ProvenEntry;
 import org.tallyway.protocol.statement.StatementPage;
 import org.tallyway.protocol.statement.WatchWord;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
 
@@ -32,19 +33,48 @@ final class CensusReader {
   private final Function<CertifiedEntry, Optional<StatementEntry>> accept;
   private long lastSlot = -1;
 
+  private CensusReader(Function<CertifiedEntry, Optional<StatementEntry>> accept) {
+    this.accept = accept;
+  }
+
   /**
+   * Reads the leaves that each watch has counted.
+   *
    * @param accept verifies the lane's next entry, and is empty if that is false
    * @param fellSilent is told of a census whose watch stopped answering before the end of its list
    */
-  CensusReader(
+  static CensusReader ofCounted(
       List<CensusPoll.Reply> watches,
       Function<CertifiedEntry, Optional<StatementEntry>> accept,
       Consumer<WatchWord<Census>> fellSilent) {
-    this.accept = accept;
-    watches.forEach(
-        reply ->
-            listings.add(
-                new Listing(reply.watch(), reply.census(), () -> fellSilent.accept(reply.word()))));
+    var reader = new CensusReader(accept);
+    for (CensusPoll.Reply reply : watches) {
+      Census census = reply.census();
+      var first = new CensusRequest(census.lane(), census.windows(), 0, 1, PAGE_ENTRIES);
+      reader.listings.add(new Listing(reply.watch(), first, () -> fellSilent.accept(reply.word())));
+    }
+    return reader;
+  }
+
+  /** Reads the leaves from one window up to another, however far each watch has counted. */
+  static CensusReader ofWindows(
+      List<CensusPoll.Reply> watches,
+      long fromWindow,
+      long endWindow,
+      long fromOrdinal,
+      Function<CertifiedEntry, Optional<StatementEntry>> accept) {
+    var reader = new CensusReader(accept);
+    for (CensusPoll.Reply reply : watches) {
+      var first =
+          new CensusRequest(
+              reply.census().lane(),
+              endWindow,
+              Windows.firstSlot(fromWindow),
+              Math.min(fromOrdinal, Decoder.MAX_NUMBER),
+              PAGE_ENTRIES);
+      reader.listings.add(new Listing(reply.watch(), first, () -> {}));
+    }
+    return reader;
   }
 
   /** The next leaf that any watch can prove. A watch that offers a false one is asked no more. */
@@ -71,15 +101,17 @@ final class CensusReader {
   private static final class Listing {
     final Queue<CertifiedEntry> page = new ArrayDeque<>();
     private final AccountWitness watch;
-    private final Census census;
+    private final CensusRequest first;
     private final Runnable fellSilent;
     private long fromSlot;
-    private long fromOrdinal = 1;
+    private long fromOrdinal;
 
-    Listing(AccountWitness watch, Census census, Runnable fellSilent) {
+    Listing(AccountWitness watch, CensusRequest first, Runnable fellSilent) {
       this.fellSilent = fellSilent;
       this.watch = watch;
-      this.census = census;
+      this.first = first;
+      fromSlot = first.fromSlot();
+      fromOrdinal = first.fromOrdinal();
     }
 
     long nextSlot() {
@@ -90,7 +122,7 @@ final class CensusReader {
     boolean fill() {
       for (int tries = 0; page.isEmpty() && tries < MAX_FAILURES; tries++) {
         var request =
-            new CensusRequest(census.lane(), census.windows(), fromSlot, fromOrdinal, PAGE_ENTRIES);
+            new CensusRequest(first.lane(), first.windows(), fromSlot, fromOrdinal, PAGE_ENTRIES);
         Optional<CensusPage> reply = watch.census(request).join();
         if (reply.isPresent()) {
           return take(reply.get().page());

@@ -24,6 +24,12 @@ final class LaneReader {
 
   private static final int CROSS_CHECK_ENTRIES = 16;
 
+  /**
+   * How many ordinals past the last entry are asked for. A count may be far too high, and a log may
+   * give empty pages for all of it.
+   */
+  private static final int LONGEST_SEARCH = 16_384;
+
   private final AccountHistory history;
   private final Passbook passbook;
   private final int lane;
@@ -52,7 +58,8 @@ final class LaneReader {
     windows = counted.windows();
     feeds = sources.stream().map(Feed::new).toList();
     boolean disputed = censuses.stream().anyMatch(reply -> disputes(reply.census()));
-    bySlot = new CensusReader(disputed ? censuses : List.of(), this::accept, history::fellSilent);
+    bySlot =
+        CensusReader.ofCounted(disputed ? censuses : List.of(), this::accept, history::fellSilent);
     beyondCount =
         witnesses.stream()
             .map(
@@ -77,7 +84,8 @@ final class LaneReader {
 
   private Optional<StatementEntry> nextByOrdinal() {
     ordinal = Math.max(ordinal, history.nextOrdinal(lane));
-    while (ordinal <= count && feeds.stream().anyMatch(Feed::isAlive)) {
+    long last = Math.min(count, history.nextOrdinal(lane) + LONGEST_SEARCH);
+    while (ordinal <= last && feeds.stream().anyMatch(Feed::isAlive)) {
       long wanted = ordinal++;
       for (Feed feed : feeds) {
         Optional<StatementEntry> entry = feed.take(wanted).flatMap(this::accept);
@@ -106,6 +114,14 @@ final class LaneReader {
   }
 
   private Optional<StatementEntry> accept(CertifiedEntry offered) {
+    return offered.entry().window().window() < windows
+        ? accept(offered, lane, history, passbook)
+        : Optional.empty();
+  }
+
+  /** Empty if the entry is false, out of turn or too new. */
+  static Optional<StatementEntry> accept(
+      CertifiedEntry offered, int lane, AccountHistory history, Passbook passbook) {
     if (offered.entry().window().lane() != lane) {
       return Optional.empty();
     }

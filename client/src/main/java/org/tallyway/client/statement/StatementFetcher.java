@@ -8,15 +8,19 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.tallyway.client.Patience;
@@ -59,6 +63,10 @@ public final class StatementFetcher {
   private record Counted(CertifiedCount count, HistorySource by) {
     long windows() {
       return count.windows();
+    }
+
+    int lane() {
+      return count.window().lane();
     }
   }
 
@@ -197,7 +205,15 @@ public final class StatementFetcher {
   }
 
   private List<OutcomeFetcher> readers(AccountHistory history, List<Counted> counts) {
-    List<CensusPoll> polls = counts.stream().map(counted -> poll(counted.count())).toList();
+    List<CensusPoll> polls =
+        counts.stream().map(counted -> poll(counted.lane(), counted.windows())).toList();
+    Status board = history.board().status();
+    Map<Integer, CensusPoll> ofStale = new TreeMap<>();
+    for (int lane : AccountHistory.lanesToCount(board, List.of())) {
+      if (history.countedWindows(lane) < board.lane(lane).sealedWindows()) {
+        ofStale.put(lane, poll(lane, board.lane(lane).sealedWindows()));
+      }
+    }
     Map<AccountWitness, Integer> failures = new HashMap<>();
     List<OutcomeFetcher> readers = new ArrayList<>();
     for (int i = 0; i < counts.size(); i++) {
@@ -207,14 +223,52 @@ public final class StatementFetcher {
           .filter(word -> witnesses.keys().watches().contains(word.watch()))
           .forEach(history::accept);
       LaneReader entries = reader(history, counts.get(i), censuses);
-      readers.add(new OutcomeFetcher(entries::next, history, censuses, failures));
+      CensusPoll later = ofStale.remove(counts.get(i).lane());
+      readers.add(
+          later == null
+              ? new OutcomeFetcher(entries::next, history, censuses, failures)
+              : beyondCount(entries::next, counts.get(i).lane(), later, history, failures));
     }
+    ofStale.forEach(
+        (lane, poll) -> readers.add(beyondCount(Optional::empty, lane, poll, history, failures)));
     return readers;
   }
 
+  /** Reads what a lane's count spans, and then what the watches list of its later windows. */
+  private OutcomeFetcher beyondCount(
+      Supplier<Optional<StatementEntry>> counted,
+      int lane,
+      CensusPoll poll,
+      AccountHistory history,
+      Map<AccountWitness, Integer> failures) {
+    List<CensusPoll.Reply> watches = poll.replies();
+    if (!watches.isEmpty() && history.countedWindows(lane) == 0) {
+      history.wasAnsweredAfterAll(lane);
+    }
+    var later = new AtomicReference<CensusReader>();
+    Supplier<Optional<StatementEntry>> entries =
+        () -> {
+          if (later.get() == null) {
+            Optional<StatementEntry> next = counted.get();
+            if (next.isPresent()) {
+              return next;
+            }
+            later.set(
+                CensusReader.ofWindows(
+                    watches,
+                    history.countedWindows(lane),
+                    history.board().status().lane(lane).sealedWindows(),
+                    history.nextOrdinal(lane),
+                    offered -> LaneReader.accept(offered, lane, history, passbook)));
+          }
+          return Objects.requireNonNull(later.get()).next();
+        };
+    return new OutcomeFetcher(entries, history, watches, failures);
+  }
+
   /** Any watch is heard, since the leaves that it points to prove themselves. */
-  private CensusPoll poll(CertifiedCount count) {
-    var request = CensusRequest.of(count.window().lane(), count.windows());
+  private CensusPoll poll(int lane, long windows) {
+    var request = CensusRequest.of(lane, windows);
     return new CensusPoll(
         request,
         witnesses.watches(),

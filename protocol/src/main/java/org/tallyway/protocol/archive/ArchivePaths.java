@@ -25,6 +25,9 @@ public final class ArchivePaths {
   /** Gives an {@link EntryPage}. */
   public static final String ENTRIES = "/v1/entries";
 
+  /** Gives {@link LackedEntries}. Only log nodes answer it. */
+  public static final String LACKING = "/v1/lacking";
+
   /** Gives a list of {@link JournalPiece}s. */
   public static final String JOURNAL = "/v1/journal";
 
@@ -35,6 +38,11 @@ public final class ArchivePaths {
   public static final String BINARY = "application/octet-stream";
 
   private ArchivePaths() {}
+
+  /** The path and query that ask which of those same entries a node lacks. */
+  public static String lacking(int lane, long slot, long limit) {
+    return LACKING + "?lane=" + lane + "&slot=" + slot + "&limit=" + limit;
+  }
 
   /** The path and query for up to {@code limit} entries from a slot on. */
   public static String entries(int lane, long slot, long limit) {

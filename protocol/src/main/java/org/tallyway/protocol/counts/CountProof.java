@@ -29,6 +29,11 @@ public record CountProof(Hash tag, Bytes rows, List<Hash> path) implements Wire 
     out.put(tag).bytes(rows).list(path);
   }
 
+  /** Whether it has more rows than {@link #decode} takes, and so proves nothing to anyone. */
+  public boolean isCrowded() {
+    return CountsTree.isCrowded(rows.length() / CountsTree.ROW_BYTES);
+  }
+
   /** The count. A root fixes the bucket's bytes, so it cannot give one tag two counts. */
   public long countUnder(Hash countsRoot) {
     Hash bucket = CountsTree.bucketHash(rows.array(), 0, rows.length());

@@ -37,6 +37,16 @@ public final class CountsTree {
     return (int) (tag.w0() >>> (Long.SIZE - DEPTH));
   }
 
+  /** The lowest tag of a bucket, by which its proof can be asked for. */
+  public static Hash firstTagOf(int bucket) {
+    return new Hash((long) bucket << (Long.SIZE - DEPTH), 0, 0, 0);
+  }
+
+  /** Whether a bucket of so many rows is more than any verifier reads. */
+  public static boolean isCrowded(long rows) {
+    return rows > MAX_BUCKET_ROWS;
+  }
+
   public static Hash bucketHash(byte[] rows, int offset, int length) {
     return Sha256.of((byte) 2, rows, offset, length);
   }

@@ -1,9 +1,12 @@
 package org.tallyway.simulator.cheats;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.counts.BareCounts;
 import org.tallyway.archive.journal.PackedPieces;
@@ -12,8 +15,15 @@ import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.objects.LocalFolder;
 import org.tallyway.objects.StoredObjects;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.statement.CensusRequest;
+import org.tallyway.protocol.statement.ProvenEntry;
+import org.tallyway.protocol.statement.StatementPage;
 import org.tallyway.protocol.window.Vouch;
+import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.testkit.MemoryAppendFile;
 import org.tallyway.testkit.MemoryDirectory;
@@ -112,6 +122,48 @@ final class Auditor {
 
   void cutPower() {
     staysDownDuring(() -> {});
+  }
+
+  /** Stops as it does on a signal, which saves the mirror where it stands, and starts again. */
+  void restart() {
+    clock.await(CompletableFuture.supplyAsync(watch::stop, loop).thenCompose(saved -> saved));
+    cutPower();
+  }
+
+  /** The window of each case that holds a place. */
+  List<Long> windowsOfCases() {
+    return watch.lanes().getFirst().windowsOfCases();
+  }
+
+  /** The windows that it has compared with their seals. */
+  long mirroredWindows() {
+    return watch.lanes().getFirst().report().mirroredWindows();
+  }
+
+  /** The slots of an account that a worker who asks this watch alone can read and verify. */
+  Set<Long> slotsListedFor(Hash tag, Status status) {
+    var slots = new HashSet<Long>();
+    long windows = status.lane(0).sealedWindows();
+    for (long slot = 0, ordinal = 1; ; ) {
+      var asked = new CensusRequest(0, windows, slot, ordinal, 256);
+      StatementPage page =
+          watch
+              .lanes()
+              .getFirst()
+              .archive()
+              .prove(its -> Optional.of(its.leavesOf(tag, asked)))
+              .orElseThrow();
+      if (page.entries().isEmpty()) {
+        return slots;
+      }
+      for (ProvenEntry entry : page.entries()) {
+        Leaf leaf =
+            Decoder.parse(entry.toBytes(), ProvenEntry::decode).verify(page.certificate().status());
+        slots.add(leaf.slot());
+        slot = leaf.slot() + 1;
+        ordinal = Math.max(ordinal, leaf.ordinal() + 1);
+      }
+    }
   }
 
   void staysDownDuring(Runnable meanwhile) {

@@ -21,6 +21,7 @@ import org.tallyway.protocol.archive.EntryPage;
 import org.tallyway.protocol.archive.LeavesRequest;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.Certificate;
+import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Body;
 import org.tallyway.protocol.genesis.Signed;
@@ -60,6 +61,7 @@ final class Books implements ArchiveApi {
   private final Map<Hash, List<Leaf>> byTag = new TreeMap<>();
   private final List<MemoryTree> trees = new ArrayList<>();
   private final List<ClaimedCounts> counts = new ArrayList<>();
+  private final Map<Integer, Integer> rowsByBucket = new HashMap<>();
   private MemoryTree open = new MemoryTree();
 
   Books(Chain chain) {
@@ -78,6 +80,9 @@ final class Books implements ArchiveApi {
             Bytes.wrap(new byte[32]));
     var leaf = new Leaf(nextSlot(), tag, ordinal, body.commitment());
     put(RawEntry.of(new Entry(leaf, body)));
+    if (!byTag.containsKey(tag)) {
+      rowsByBucket.merge(CountsTree.bucketOf(tag), 1, Integer::sum);
+    }
     byTag.computeIfAbsent(tag, _ -> new ArrayList<>()).add(leaf);
     return leaf;
   }
@@ -104,6 +109,28 @@ final class Books implements ArchiveApi {
     return byTag.getOrDefault(tag, List.of()).stream();
   }
 
+  int rowsBeside(Hash tag) {
+    return rowsByBucket.getOrDefault(CountsTree.bucketOf(tag), 0);
+  }
+
+  /** Whether an honest log would take a decision for it. */
+  boolean hasRoomFor(Hash tag) {
+    return byTag.containsKey(tag) || rowsBeside(tag) < CountsTree.MAX_BUCKET_ROWS;
+  }
+
+  boolean isCrowded(Hash tag) {
+    return CountsTree.isCrowded(rowsBeside(tag));
+  }
+
+  /** The well-formed leaves of a window. */
+  Stream<Leaf> leavesIn(long window) {
+    return entries
+        .subMap(Windows.firstSlot(window), Windows.firstSlot(window + 1))
+        .entrySet()
+        .stream()
+        .flatMap(each -> Leaf.wellFormed(each.getValue().leaf(), each.getKey()).stream());
+  }
+
   long highest(Hash tag) {
     return leavesOf(tag).mapToLong(Leaf::ordinal).max().orElse(0);
   }
@@ -112,7 +139,10 @@ final class Books implements ArchiveApi {
     var claimed = new HashMap<Hash, Long>();
     byTag.keySet().forEach(tag -> claimed.put(tag, highest(tag)));
     claimed.putAll(falseCounts);
-    counts.add(new ClaimedCounts(claimed));
+    counts.add(
+        !counts.isEmpty() && counts.getLast().are(claimed)
+            ? counts.getLast()
+            : new ClaimedCounts(claimed));
     var seal = new Seal(0, openWindow(), Frontier.of(open.size(), open), counts.getLast().root());
     trees.add(open);
     open = new MemoryTree();
@@ -170,7 +200,7 @@ final class Books implements ArchiveApi {
   public CompletableFuture<Optional<CertifiedLeaves>> leaves(LeavesRequest request) {
     long slot = Windows.firstSlot(request.window()) + request.indexes().getFirst();
     return completedFuture(
-        withheld.contains(slot) && !shown.contains(slot)
+        request.indexes().size() > 1 || (withheld.contains(slot) && !shown.contains(slot))
             ? Optional.empty()
             : Optional.of(
                 new CertifiedLeaves(

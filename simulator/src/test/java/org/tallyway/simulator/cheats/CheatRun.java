@@ -3,7 +3,9 @@ package org.tallyway.simulator.cheats;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.tallyway.board.Cast;
 import org.tallyway.board.block.WriteKind;
@@ -12,6 +14,7 @@ import org.tallyway.board.serve.LoneBoard;
 import org.tallyway.client.board.Report;
 import org.tallyway.client.board.WindowItem;
 import org.tallyway.protocol.board.AccountOrder;
+import org.tallyway.protocol.counts.CountProof;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.evidence.Evidence;
@@ -36,6 +39,8 @@ public final class CheatRun {
   /** Longer than a watch rests between two searches. */
   private static final long QUIET_MS = 35_000;
 
+  private static final int SECONDS_PER_RESTART = 60;
+
   /** After this a wrong root can no longer be named. */
   static final long PATIENCE_MS = TIMING.searchMs() + 2 * TIMING.demandMs();
 
@@ -54,6 +59,8 @@ public final class CheatRun {
   private final Books books;
   private final Defence defence;
   private final Misdeeds misdeeds;
+  private final Outsizes outsizes;
+  private final boolean large;
   private final Auditor auditor;
   private final List<Misdeeds.Kind> habits;
   private final int secondsPerCrash;
@@ -67,7 +74,9 @@ public final class CheatRun {
   /** Whether the standing bond's first window is one that the board cannot convict. */
   private boolean isBeyondProof;
 
-  public CheatRun(SimulatedClock clock, Dice dice, Journal journal) {
+  /** In a large run, the operator also outgrows the honest sizes, and the watch is restarted. */
+  public CheatRun(SimulatedClock clock, Dice dice, Journal journal, boolean large) {
+    this.large = large;
     this.clock = clock;
     this.dice = dice;
     this.journal = journal;
@@ -76,6 +85,7 @@ public final class CheatRun {
     books = new Books(chain);
     defence = new Defence(chain, board, books, journal);
     misdeeds = new Misdeeds(books, defence, dice.split(), journal);
+    outsizes = new Outsizes(books, dice, journal, misdeeds.accounts());
     auditor = new Auditor(clock, chain.cast, board, books, dice.random().nextLong());
     List<Misdeeds.Kind> all = List.of(Misdeeds.Kind.values());
     habits = dice.oneIn(3) ? all : draw(dice.between(3, 6), Misdeeds.SUBTLE);
@@ -92,6 +102,7 @@ public final class CheatRun {
       }
       journal.note("a bond is " + conduct, chain.status().bondNumber());
       workUnderBond(conduct);
+      checkWhatIsVouchedFor();
       confess();
     }
   }
@@ -118,6 +129,9 @@ public final class CheatRun {
       boolean isSettled = isBeyondProof || (doubt(first).isEmpty() && isIdle());
       quietSinceMs = isSettled && !isProvable ? quietSinceMs : nowMs();
     }
+    if (stands()) {
+      checkThatNoCaseOutlivesItsBond(first);
+    }
     judge(conduct, first);
   }
 
@@ -132,7 +146,45 @@ public final class CheatRun {
     if (conduct == Conduct.UNLUCKY) {
       misdeeds.loseAnEntry();
     } else if (conduct == Conduct.CROOKED) {
-      kinds.stream().filter(_ -> !dice.oneIn(4)).forEach(misdeeds::commit);
+      if (large && dice.oneIn(2)) {
+        isProvable |= outsizes.commit();
+      } else {
+        kinds.stream().filter(_ -> !dice.oneIn(4)).forEach(misdeeds::commit);
+      }
+    }
+  }
+
+  /** Each such entry had a count that a worker could read, and is still listed by the watch. */
+  private void checkWhatIsVouchedFor() {
+    Vouch vouch = auditor.vouch().orElse(null);
+    if (vouch == null) {
+      return;
+    }
+    for (Hash tag : misdeeds.accounts()) {
+      Set<Long> listed = auditor.slotsListedFor(tag, chain.status());
+      for (Leaf leaf : books.leavesOf(tag).toList()) {
+        long window = Windows.windowOf(leaf.slot());
+        if (vouch.covers(window)) {
+          CountProof count = books.counts(window).proof(tag);
+          journal.count("a vouched entry was looked for");
+          journal.check(
+              listed.contains(leaf.slot())
+                  && Defence.isReadable(count, CountProof::decode)
+                  && count.count() >= leaf.ordinal(),
+              Promise.AUDITED_BEFORE_TAKING,
+              () -> "no statement that verifies has the vouched slot " + leaf.slot());
+        }
+      }
+    }
+  }
+
+  /** The watch has had a few windows in which to see that a bond is gone. */
+  private void checkThatNoCaseOutlivesItsBond(long firstOfBond) {
+    if (auditor.mirroredWindows() > firstOfBond + 1) {
+      journal.check(
+          auditor.windowsOfCases().stream().allMatch(window -> window >= firstOfBond),
+          Promise.CHEAT_PAYS,
+          () -> "a case of a lost bond holds a place");
     }
   }
 
@@ -168,8 +220,15 @@ public final class CheatRun {
         ? Optional.of("the watch has stopped vouching")
         : vouch.get().excluded().stream()
             .filter(span -> span.last() >= first)
+            .filter(span -> !allHaveCrowdedAccounts(Math.max(first, span.first()), span.last()))
             .findFirst()
             .map(span -> "the watch excludes " + span);
+  }
+
+  /** No later bond pays for a bucket that was crowded before, and no watch vouches for it. */
+  private boolean allHaveCrowdedAccounts(long first, long last) {
+    return LongStream.rangeClosed(first, last)
+        .allMatch(window -> books.leavesIn(window).map(Leaf::tag).anyMatch(books::isCrowded));
   }
 
   private void sealWindow(long firstOfBond, Runnable fill) {
@@ -244,6 +303,10 @@ public final class CheatRun {
       if (dice.oneIn(secondsPerCrash)) {
         journal.note("the watch loses its power", "");
         auditor.cutPower();
+      }
+      if (large && dice.oneIn(SECONDS_PER_RESTART)) {
+        journal.note("the watch is restarted", "");
+        auditor.restart();
       }
       while (convictionsNoted < chain.status().convictions().size()) {
         note(chain.state().convictions().get(convictionsNoted++));

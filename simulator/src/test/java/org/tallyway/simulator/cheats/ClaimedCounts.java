@@ -33,6 +33,10 @@ final class ClaimedCounts {
         });
   }
 
+  boolean are(Map<Hash, Long> others) {
+    return others.equals(counts);
+  }
+
   long of(Hash tag) {
     return counts.getOrDefault(tag, 0L);
   }

@@ -2,6 +2,7 @@ package org.tallyway.simulator.cheats;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.tallyway.board.block.WriteKind;
@@ -12,6 +13,7 @@ import org.tallyway.client.board.DemandAnswer;
 import org.tallyway.protocol.board.PartySignature;
 import org.tallyway.protocol.complaint.Complaint;
 import org.tallyway.protocol.complaint.ComplaintItem;
+import org.tallyway.protocol.counts.CountsPage;
 import org.tallyway.protocol.demand.Answer;
 import org.tallyway.protocol.demand.Demand;
 import org.tallyway.protocol.demand.Filing;
@@ -20,6 +22,9 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Wire;
 import org.tallyway.simulator.Journal;
 
 /** Gives every answer that could save the operator's bond, and delivers what it can. */
@@ -47,7 +52,10 @@ final class Defence {
     this.chain = chain;
     this.board = board;
     this.books = books;
-    board.counts = name -> Optional.of(books.counts(name.window()).page(name.index()));
+    board.counts =
+        name ->
+            Optional.of(books.counts(name.window()).page(name.index()))
+                .filter(page -> isReadable(page, CountsPage::decode));
   }
 
   /** Call it about once a second. */
@@ -87,10 +95,20 @@ final class Defence {
       case Demand.Range range -> range(range);
       case Demand.NthEntry asked ->
           Optional.of(count(asked))
-              .filter(count -> count.answers(open))
+              .filter(count -> count.answers(open) && isReadable(count, Answer::decode))
               .or(() -> entry(asked))
               .or(() -> entryAfter(asked));
     };
+  }
+
+  /** The board here takes objects, and a real one only what it can read. */
+  static boolean isReadable(Wire value, Function<Decoder, ?> decode) {
+    try {
+      var _ = Decoder.parse(value.toBytes(), decode);
+      return true;
+    } catch (InvalidException unreadable) {
+      return false;
+    }
   }
 
   private Answer count(Demand.NthEntry asked) {

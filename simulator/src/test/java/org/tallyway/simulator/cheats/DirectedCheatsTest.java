@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -24,6 +26,7 @@ import org.tallyway.protocol.evidence.Conviction;
 import org.tallyway.protocol.evidence.Offence;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.simulator.Dice;
 import org.tallyway.simulator.Journal;
 import org.tallyway.testkit.SimulatedClock;
 
@@ -38,6 +41,9 @@ class DirectedCheatsTest {
   private final Books books = new Books(chain);
   private final Defence defence = new Defence(chain, board, books, new Journal(clock, _ -> {}));
   private final Auditor auditor = new Auditor(clock, chain.cast, board, books, 1);
+  private final Outsizes outsizes =
+      new Outsizes(
+          books, new Dice(new SplittableRandom(1)), new Journal(clock, _ -> {}), List.of());
   private final Hash own = newAccount();
   private final Hash victim = newAccount();
   private boolean cutsPower;
@@ -225,6 +231,145 @@ class DirectedCheatsTest {
     seal(books::putMalformed);
     postBond();
     return books.leavesOf(tag).toList().getLast();
+  }
+
+  @Test
+  void aFullBucketIsVouchedForAndOneMoreAccountInItCostsTheBond() {
+    long full = books.openWindow();
+    seal(() -> outsizes.commit(Outsizes.Kind.FILL_A_BUCKET, victim));
+    seal(() -> decide(victim));
+    auditor.restart();
+    pass(30);
+    assertThat(vouchesFrom(full)).isTrue();
+
+    long crowded = books.openWindow();
+    seal(() -> outsizes.commit(Outsizes.Kind.CROWD_A_BUCKET, victim));
+    workUntil(() -> false);
+
+    assertLostTo(Offence.MISSED_DEMAND);
+    assertThat(covers(crowded)).isFalse();
+  }
+
+  @Test
+  void aCrowdedAccountIsNeverVouchedForAgainAndOnlyANewOneCostsTheNextBond() {
+    seal(() -> outsizes.commit(Outsizes.Kind.CROWD_A_BUCKET, victim));
+    workUntil(() -> false);
+    postBond();
+    long taken = books.openWindow();
+    seal(() -> decide(victim));
+    seal(() -> decide(own));
+    workUntil(() -> false);
+
+    assertThat(chain.status().bond()).isPositive();
+    assertThat(covers(taken)).isFalse();
+    assertThat(vouchesFrom(taken + 1)).isTrue();
+
+    seal(() -> outsizes.commit(Outsizes.Kind.CROWD_A_BUCKET, victim));
+    workUntil(() -> false);
+    assertLostTo(Offence.MISSED_DEMAND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRootThatHidesACrowdIsTooLow(boolean underTheNextBond) {
+    seal(() -> outsizes.commit(Outsizes.Kind.CROWD_A_BUCKET_UNCOUNTED, victim));
+    if (underTheNextBond) {
+      workUntil(() -> false);
+      postBond();
+    }
+    workUntil(() -> false);
+
+    assertLostTo(Offence.COUNT_TOO_LOW);
+  }
+
+  /** The mirror's own bucket is only full. */
+  @Test
+  void aBucketThatAConcededAccountCrowdsCostsTheBond() {
+    var paid = new Hash(victim.w0(), 1, 2, 3);
+    defence.show(withholdUncounted(List.of(paid)).getFirst().slot());
+    pass(5);
+    postBond();
+    long first = books.openWindow();
+    workUntil(() -> vouchesFrom(first));
+    assertThat(vouchesFrom(first)).isTrue();
+
+    long crowded = books.openWindow();
+    seal(() -> outsizes.commit(Outsizes.Kind.CROWD_A_BUCKET, victim));
+    workUntil(() -> false);
+
+    assertLostTo(Offence.MISSED_DEMAND);
+    assertThat(covers(crowded)).isFalse();
+  }
+
+  @Test
+  void reusesThatACrowdKeepsFromProofScreenNoOther() {
+    var hidden = new Hash(own.w0(), 1, 2, 3);
+    withholdEntriesOf(hidden, 1);
+    seal(() -> outsizes.commit(Outsizes.Kind.CROWD_A_BUCKET, hidden));
+    workUntil(() -> false);
+    postBond();
+    seal(() -> {});
+    seal(() -> IntStream.range(0, 300).forEach(_ -> books.put(hidden, 1)));
+    seal(() -> books.put(victim, 1));
+    pass(60);
+
+    assertLostTo(Offence.ORDINAL_MISUSE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestartBesideAWithheldPageLeavesNoCaseAndLosesNoProof(boolean reuses) {
+    var skips = new ArrayList<Leaf>();
+    seal(
+        () -> {
+          outsizes.commit(Outsizes.Kind.SKIPS_BEFORE_A_WITHHELD_PAGE, victim);
+          books.leavesIn(books.openWindow()).limit(1).forEach(skips::add);
+          books.falseCounts.put(books.leavesIn(books.openWindow()).toList().getLast().tag(), 0L);
+        });
+    workUntil(() -> false);
+    auditor.restart();
+    passTheLoss();
+    postBond();
+    assertThat(auditor.windowsOfCases()).isEmpty();
+
+    seal(() -> books.put(reuses ? skips.getFirst().tag() : victim, reuses ? 2 : 3));
+    pass(60);
+
+    assertLostTo(reuses ? Offence.ORDINAL_MISUSE : Offence.MISSED_DEMAND);
+  }
+
+  /** Each of these skips takes twelve deadlines to prove paid for, and they fill every place. */
+  @Test
+  void longSkipsThatArePaidForMakeWayForOneThatIsNot() {
+    List<Hash> accounts = Stream.generate(this::newAccount).limit(256).toList();
+    reserve();
+    List<Leaf> kept =
+        accounts.stream().flatMap(tag -> Stream.generate(() -> decide(tag)).limit(12)).toList();
+    kept.forEach(books::withhold);
+    accounts.forEach(tag -> books.falseCounts.put(tag, 0L));
+    close();
+    seal(books.falseCounts::clear);
+    passTheLoss();
+    kept.forEach(leaf -> defence.show(leaf.slot()));
+    pass(30);
+    postBond();
+
+    seal(
+        () -> {
+          accounts.forEach(this::decide);
+          books.put(victim, 3);
+        });
+    long skipped = books.highest(victim) - 1;
+    pass(5 * 20);
+
+    assertThat(chain.status().bond()).isZero();
+    assertThat(convictions().filter(its -> its.forfeited() > 0).toList().getLast().facts().demand())
+        .hasValueSatisfying(
+            open ->
+                assertThat(open.demand())
+                    .isInstanceOfSatisfying(
+                        Demand.NthEntry.class,
+                        asked -> assertThat(asked.ordinal()).isEqualTo(skipped)));
   }
 
   /** No demand can name the false seal any more, which is a limit in docs/limits.md. */

@@ -49,10 +49,15 @@ final class Misdeeds {
     accounts = Stream.generate(() -> Hash.random(dice.random())).limit(dice.between(1, 3)).toList();
   }
 
+  List<Hash> accounts() {
+    return accounts;
+  }
+
   /** Gives some accounts whose counts are true their next entries. */
   void decideHonestly() {
     dice.someOf(accounts).stream()
         .filter(tag -> !books.falseCounts.containsKey(tag))
+        .filter(books::hasRoomFor)
         .forEach(this::next);
   }
 

@@ -1,12 +1,14 @@
 package org.tallyway.watch.audit;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toMap;
 
 import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +23,7 @@ import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.complaint.ReachReport;
+import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.Vouch;
@@ -34,8 +37,9 @@ import org.tallyway.watch.mirror.Download;
 /**
  * Fills one archive with a lane's sealed windows, and vouches for those that pass. A window passes
  * when every leaf is well formed, has its body and carries its tag's next ordinal, both rebuilt
- * roots are the board's, and all of it is synced to this watch's disk. A gap in an account's
- * ordinals that an earlier bond has paid for counts against no window of a later one.
+ * roots are the board's, each of its accounts has a count that can be proved, and all of it is
+ * synced to this watch's disk. A gap in an account's ordinals that an earlier bond has paid for
+ * counts against no window of a later one.
  */
 final class Audit {
   private static final Logger LOG = System.getLogger(Audit.class.getName());
@@ -58,6 +62,7 @@ final class Audit {
   private final CountProbe probe;
   private final RestatedCounts restated;
   private final GapCases gapCases;
+  private final LateSearch late;
   private final Counter mirrored;
 
   /** Those of the open window's pages, which are needed if it turns out to lack an entry. */
@@ -93,6 +98,7 @@ final class Audit {
     this.publish = publish;
     archive.keepCountsFor(world.genesis().timing(), world.reach()::firstKept);
     findings = Findings.read(archive.marker());
+    findings.lastProof().ifPresent(proofs::add);
     loss.recall(archive);
     wait = new LossWait(archive.notes(), world.genesis().timing());
     download =
@@ -106,12 +112,13 @@ final class Audit {
                 this::pumpSoon));
     concessions = new Concessions(world.prosecutor(), steps, archive, findings);
     counts = new MirrorCounts(archive, findings, concessions, this::saveSearch, anotherSearches);
-    cases = new SuspectCases(world.prosecutor(), steps, archive, counts, findings);
+    cases = new SuspectCases(world, steps, archive, counts, findings);
     probe = new CountProbe(world, steps, counts, loss);
     restated =
         new RestatedCounts(
             world, steps, archive, findings, concessions, loss, probe::dropExplained);
     gapCases = new GapCases(world.prosecutor(), steps, counts, concessions, this::advance);
+    late = new LateSearch(world.sources().canvass(), steps, archive, findings, this::heldWindows);
     mirrored =
         world
             .metrics()
@@ -195,6 +202,10 @@ final class Audit {
     return Math.min(durableWindows, findings.checkedWindows());
   }
 
+  List<Long> windowsOfCases() {
+    return findings.suspects().stream().map(Suspect::window).toList();
+  }
+
   long wholeWindows() {
     return findings.wholeWindows();
   }
@@ -213,7 +224,7 @@ final class Audit {
   private void giveUpEntries() {
     wait.end();
     if (download.isStuck()) {
-      download.giveUp();
+      download.giveUp(wait.silence(durableWindows));
       probe.gaveUpEntries();
     }
   }
@@ -233,14 +244,14 @@ final class Audit {
   CompletableFuture<Boolean> export(Path target) {
     return loss.isUnderWay()
         ? completedFuture(false)
-        : archive.export(findings.toBytes(), target).thenApply(_ -> true);
+        : archive.export(marker(), target).thenApply(_ -> true);
   }
 
   /** Stops writing, and completes once the archive is saved and idle. */
   CompletableFuture<Void> stop() {
     steps.end();
     download.abandon();
-    return loss.isUnderWay() ? archive.idle() : archive.persist(findings.toBytes());
+    return loss.isUnderWay() ? archive.idle() : archive.persist(marker());
   }
 
   private void advance() {
@@ -250,6 +261,7 @@ final class Audit {
       gapCases.open(findings.checkedWindows() - 1);
       concessions.settle();
     }
+    late.beginIfNeeded();
     if (loss.note(archive)) {
       steps.after(archive.syncNotes(), _ -> {});
     }
@@ -279,8 +291,10 @@ final class Audit {
       archive.lackEntries();
     }
     ClaimedGaps gaps = concessions.gapsOf(archive.openWindow());
+    var leaves = new ArrayList<Leaf>();
     for (RawEntry entry : chunk.entries()) {
       Optional<Leaf> leaf = Leaf.wellFormed(entry.leaf(), slot);
+      leaf.ifPresent(leaves::add);
       if (whole && leaf.isEmpty()) {
         findings.suspect(Suspect.malformed(slot), archive.notes());
       } else if (entry.body().isEmpty()) {
@@ -292,7 +306,9 @@ final class Audit {
       slot++;
     }
     if (!chunk.entries().isEmpty()) {
-      archive.append(chunk.entries()).forEach(found -> misnumbered(found, whole));
+      List<Misnumbered> misnumbered = archive.append(chunk.entries());
+      misnumbered.forEach(found -> misnumbered(found, whole));
+      checkBuckets(leaves, misnumbered);
       mirrored.add(chunk.entries().size());
     }
     proofs.addAll(chunk.proofs());
@@ -307,6 +323,34 @@ final class Audit {
       saveIfIdle();
     }
     pumpSoon();
+  }
+
+  /**
+   * No account in a crowded bucket has a count that can be proved, under this bond or any other. So
+   * each window with such an account's leaf is excluded, and one that adds an account is charged.
+   */
+  private void checkBuckets(List<Leaf> appended, List<Misnumbered> misnumbered) {
+    List<Leaf> crowded =
+        appended.stream()
+            .filter(leaf -> CountsTree.isCrowded(archive.rowsBeside(leaf.tag())))
+            .toList();
+    if (crowded.isEmpty()) {
+      return;
+    }
+    long window = archive.openWindow();
+    findings.exclude(window);
+    Map<Long, Long> countsBefore =
+        misnumbered.stream().collect(toMap(Misnumbered::slot, Misnumbered::previousCount));
+    crowded.stream()
+        .filter(leaf -> countsBefore.getOrDefault(leaf.slot(), leaf.ordinal() - 1) == 0)
+        .findFirst()
+        .map(leaf -> Suspect.crowded(window, CountsTree.bucketOf(leaf.tag())))
+        .ifPresent(
+            suspect -> {
+              findings.suspect(suspect, archive.notes());
+              // A crowd slows all that follows, so its case waits for nothing.
+              cases.open();
+            });
   }
 
   private void misnumbered(Misnumbered found, boolean inWholeWindow) {
@@ -402,16 +446,25 @@ final class Audit {
   private CompletableFuture<Void> save() {
     saving++;
     long closedWindows = archive.openWindow();
-    CompletableFuture<Void> saved = archive.persist(findings.toBytes());
+    CompletableFuture<Void> saved = archive.persist(marker());
     steps.after(
         saved,
         _ -> {
           saving--;
           durableWindows = Math.max(durableWindows, closedWindows);
           report();
+          late.beginIfNeeded();
           saveIfIdle();
         });
     return saved;
+  }
+
+  private byte[] marker() {
+    findings.saveWith(
+        proofs.isEmpty()
+            ? Optional.empty()
+            : Optional.of(proofs.getLast().split(record(archive.openWindow()).used()).getLast()));
+    return findings.toBytes();
   }
 
   private void report() {

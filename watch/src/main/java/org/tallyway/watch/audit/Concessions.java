@@ -69,6 +69,10 @@ final class Concessions {
   /** Takes back the verdict on a wrong root that the gaps explain. */
   void acquit(long window) {
     settle();
+    raised(window)
+        .crowded()
+        .filter(_ -> !areNeedless(window))
+        .ifPresent(bucket -> findings.suspect(Suspect.crowded(window, bucket), archive.notes()));
     if (areNeedless(window) || gapsOf(window).areSettled()) {
       findings.acquit(window);
     } else if (!prosecutor.isGone(bondOf(window))) {

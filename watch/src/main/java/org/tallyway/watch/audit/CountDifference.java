@@ -37,14 +37,17 @@ sealed interface CountDifference {
     return beside.isEmpty() ? new None() : beside.get(random.nextInt(beside.size()));
   }
 
-  /** One for each tag of the bucket that differs. */
+  /**
+   * One for each tag of the bucket that differs. Where the audit's own is crowded, and so only a
+   * sample, those are the counts that are too low, of which there must be one.
+   */
   static List<CountDifference> inBucket(CountProof theirs, CountProof own) {
     List<CountDifference> found = new ArrayList<>();
     for (Hash tag : Stream.concat(tagsIn(own), tagsIn(theirs)).distinct().toList()) {
       var theirCount = new CountProof(tag, theirs.rows(), theirs.path());
       long ownCount = new CountProof(tag, own.rows(), own.path()).count();
       try {
-        if (theirCount.count() != ownCount) {
+        if (own.isCrowded() ? theirCount.count() < ownCount : theirCount.count() != ownCount) {
           found.add(new Found(theirCount, ownCount));
         }
       } catch (InvalidException noCountToGive) {

@@ -66,8 +66,16 @@ final class FailedWindow implements OwnCounts {
 
   @Override
   public Optional<CountProof> proof(Hash tag, long window) {
-    return counts.prove(
-        tag, window, window == sealed.window() ? counts.root() : record(window).countsRoot());
+    return counts.prove(tag, window, ownRoot(window));
+  }
+
+  @Override
+  public Optional<CountProof> sample(Hash tag, long window) {
+    return counts.sample(tag, window, ownRoot(window));
+  }
+
+  private Hash ownRoot(long window) {
+    return window == sealed.window() ? counts.root() : record(window).countsRoot();
   }
 
   @Override

@@ -12,6 +12,7 @@ import org.tallyway.archive.counts.Latest;
 import org.tallyway.client.board.Progress;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.counts.CountProof;
+import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.evidence.Witness;
 import org.tallyway.protocol.receipt.Leaf;
@@ -37,6 +38,7 @@ final class ForwardAudit {
   private final List<Bytes> leaves = new ArrayList<>();
   private final List<Suspect> suspects = new ArrayList<>();
   private final Map<Hash, Latest> changed = new LinkedHashMap<>();
+  private final List<Hash> newAccounts = new ArrayList<>();
   private long savedWindows;
   private boolean reading;
   private boolean failed;
@@ -177,6 +179,9 @@ final class ForwardAudit {
               ? new Suspect(Suspect.Flaw.REUSED_OLD_ORDINAL, leaf.slot(), 0)
               : new Suspect(Suspect.Flaw.REUSED_ORDINAL, leaf.slot(), before.link() - 1));
     }
+    if (before.count() == 0) {
+      newAccounts.add(leaf.tag());
+    }
     changed.put(leaf.tag(), new Latest(leaf.ordinal(), leaf.slot() + 1));
     return leaf.ordinal() > before.count() + 1 || (isCounted && leaf.ordinal() > sealed.count())
         ? Optional.of(new Suspect(Suspect.Flaw.SKIPPED_ORDINAL, leaf.slot(), leaf.slot()))
@@ -190,6 +195,11 @@ final class ForwardAudit {
           .removeIf(each -> each.getValue().count() != counts.latest(each.getKey()).count());
     }
     counts.seal(sealed.window(), changed);
+    newAccounts.stream()
+        .filter(counts::isCrowded)
+        .findFirst()
+        .ifPresent(tag -> suspects.add(Suspect.crowded(sealed.window(), CountsTree.bucketOf(tag))));
+    newAccounts.clear();
     var findings =
         new ForwardFindings(
             first.window(), List.copyOf(leaves), List.copyOf(suspects), Optional.empty());
@@ -203,6 +213,10 @@ final class ForwardAudit {
   }
 
   private void prosecute(Suspect suspect, FailedWindow window) {
+    if (suspect.flaw() == Suspect.Flaw.CROWDED_BUCKET) {
+      new CrowdCase(world, steps, window, suspect, () -> steps.soon(this::judged)).open();
+      return;
+    }
     Consumer<Optional<Witness.SealedLeaf>> open =
         mirrored -> {
           CompletableFuture<Progress> judged =

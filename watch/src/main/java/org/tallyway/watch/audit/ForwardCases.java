@@ -37,6 +37,7 @@ record ForwardCases(Prosecutor prosecutor, FailedWindow window) {
               .filter(count -> Judge.exceeds(leaf, count))
               .map(count -> prosecutor.report(new Evidence.CountTooLow(count, leaf)))
               .orElseGet(() -> confront(demandSkipped(leaf), leaf));
+      case CROWDED_BUCKET -> throw new IllegalArgumentException("A crowd's case cites no leaf.");
     };
   }
 

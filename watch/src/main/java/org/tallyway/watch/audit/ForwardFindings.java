@@ -18,7 +18,7 @@ import org.tallyway.protocol.wire.Wire;
 record ForwardFindings(
     long first, List<Bytes> leaves, List<Suspect> suspects, Optional<SearchStep> search)
     implements Wire {
-  static final int MAX_SUSPECTS = 16;
+  static final int MAX_SUSPECTS = 4 * Suspect.Flaw.values().length;
 
   static ForwardFindings clean(long first) {
     return new ForwardFindings(first, List.of(), List.of(), Optional.empty());

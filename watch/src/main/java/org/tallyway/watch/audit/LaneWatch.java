@@ -84,6 +84,11 @@ public final class LaneWatch {
     return running.audit().wholeWindows();
   }
 
+  /** The window of each case that holds a place. Ask it on the lane's loop. */
+  public List<Long> windowsOfCases() {
+    return running.audit().windowsOfCases();
+  }
+
   public LaneReport report() {
     return report;
   }

@@ -77,7 +77,7 @@ final class LossSweep {
       return;
     }
     CountProof theirs = answered.answer().proof();
-    own.proof(theirs.tag(), window)
+    own.sample(theirs.tag(), window)
         .ifPresent(
             ours -> {
               CountDifference.inBucket(theirs, ours).forEach(each -> learn(each, window));

@@ -1,5 +1,6 @@
 package org.tallyway.watch.audit;
 
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.tallyway.archive.Notes;
@@ -56,6 +57,16 @@ final class LossWait {
     notes.put(NUMBER, inAll.toBytes());
     return unbrokenMs > DEADLINES_IN_ONE_RUN * deadlineMs
         || msAt(savedWindows, inEarlierRuns) > DEADLINES_IN_ALL * deadlineMs;
+  }
+
+  /**
+   * How long the log's silence is waited out once entries are given up. That is longer than its
+   * restart takes, unless this watch's own restarts have cut too many waits short.
+   */
+  Duration silence(long savedWindows) {
+    return msAt(savedWindows, inEarlierRuns) > DEADLINES_IN_ALL * deadlineMs
+        ? Duration.ZERO
+        : Duration.ofMillis(DEADLINES_IN_ONE_RUN * deadlineMs);
   }
 
   /** Notes that it does not wait now. */

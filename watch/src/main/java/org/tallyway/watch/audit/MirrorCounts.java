@@ -43,6 +43,11 @@ record MirrorCounts(
   }
 
   @Override
+  public Optional<CountProof> sample(Hash tag, long window) {
+    return proof(tag, window).or(() -> archive.countSample(tag, window));
+  }
+
+  @Override
   public long openWindow() {
     return archive.openWindow();
   }
@@ -114,6 +119,6 @@ record MirrorCounts(
 
   @Override
   public boolean mayNameSeals() {
-    return !anotherSearches.getAsBoolean();
+    return !anotherSearches.getAsBoolean() && !findings.hasCaseOf(Suspect.Flaw.CROWDED_BUCKET);
   }
 }

@@ -18,6 +18,12 @@ interface OwnCounts {
   /** A count under the audit's own root for that window. */
   Optional<CountProof> proof(Hash tag, long window);
 
+  /**
+   * What to compare the operator's proof with. Of a crowded bucket it has only the first rows, and
+   * {@link CountProof#isCrowded}.
+   */
+  Optional<CountProof> sample(Hash tag, long window);
+
   /** Whose entry a checked slot holds, if that is at hand. */
   Optional<Hash> tagAt(long slot);
 
@@ -62,7 +68,9 @@ interface OwnCounts {
   /** A tag's count under a seal, if the audit has that very root. */
   default Optional<Witness.SealedCount> sealedCount(Hash tag, long window) {
     return window >= 0 && agree(window)
-        ? proof(tag, window).map(own -> new Witness.SealedCount(lane(), window, own))
+        ? proof(tag, window)
+            .filter(own -> !own.isCrowded())
+            .map(own -> new Witness.SealedCount(lane(), window, own))
         : Optional.empty();
   }
 

@@ -29,6 +29,7 @@ final class RaisedCounts {
   private final ClaimedGaps gaps;
   private final SequencedMap<Subtree, Hash> remembered = new LinkedHashMap<>(16, 0.75f, true);
   private long version;
+  private Optional<Integer> crowded = Optional.empty();
 
   RaisedCounts(ClaimedGaps gaps) {
     this.gaps = gaps;
@@ -36,6 +37,11 @@ final class RaisedCounts {
 
   ClaimedGaps gaps() {
     return gaps;
+  }
+
+  /** A bucket that a root was found to crowd, with the gaps' rows counted in. */
+  Optional<Integer> crowded() {
+    return crowded;
   }
 
   /** Empty if {@code proofs}, which gives those under {@code ownRoot}, has refused one. */
@@ -64,7 +70,7 @@ final class RaisedCounts {
     }
     Optional<Hash> raised =
         proofs
-            .apply(new Hash((long) bucket << (Long.SIZE - CountsTree.DEPTH), 0, 0, 0))
+            .apply(CountsTree.firstTagOf(bucket))
             .flatMap(own -> path(own, subtree.level(), proofs).map(path -> above(own, path)));
     raised.ifPresent(hash -> remembered.put(subtree, hash));
     if (remembered.size() > MAX_REMEMBERED) {
@@ -91,6 +97,9 @@ final class RaisedCounts {
 
   private Hash above(CountProof own, List<Hash> path) {
     Bytes rows = rows(own);
+    if (CountsTree.isCrowded(rows.length() / CountsTree.ROW_BYTES)) {
+      crowded = Optional.of(CountsTree.bucketOf(own.tag()));
+    }
     int leaves = 1 << path.size();
     return Merkle.rootFromPath(
         CountsTree.bucketHash(rows.array(), 0, rows.length()),

@@ -10,7 +10,7 @@ import org.tallyway.protocol.wire.Wire;
  * A sealed leaf that breaks a rule. It is kept with the mirror until the board has judged it.
  *
  * @param otherSlot for a reused ordinal, the earlier leaf whose ordinal is as high. For a skip, its
- *     own slot plus the number of ordinals that it skips beyond the first.
+ *     own slot plus the number of its unsettled ordinals beyond the first.
  */
 record Suspect(Flaw flaw, long slot, long otherSlot) implements Wire {
   enum Flaw {
@@ -22,7 +22,17 @@ record Suspect(Flaw flaw, long slot, long otherSlot) implements Wire {
      * The earlier leaf is in a store, or may be lost. So {@code otherSlot} holds the link to the
      * account's highest leaf that is held, or 0.
      */
-    REUSED_OLD_ORDINAL
+    REUSED_OLD_ORDINAL,
+
+    /**
+     * The window put more rows in a bucket of the counts than a proof may have. {@code slot} is its
+     * first, and {@code otherSlot} holds the bucket.
+     */
+    CROWDED_BUCKET
+  }
+
+  static Suspect crowded(long window, int bucket) {
+    return new Suspect(Flaw.CROWDED_BUCKET, Windows.firstSlot(window), bucket);
   }
 
   static Suspect malformed(long slot) {
@@ -52,12 +62,17 @@ record Suspect(Flaw flaw, long slot, long otherSlot) implements Wire {
 
   /** The other flaws may rest on an entry that has cost a bond already. */
   boolean isSureToConvict() {
-    return flaw == Flaw.MALFORMED || flaw == Flaw.REUSED_ORDINAL;
+    return flaw == Flaw.MALFORMED || flaw == Flaw.REUSED_ORDINAL || flaw == Flaw.CROWDED_BUCKET;
   }
 
-  /** For a skip, how many ordinals it leaves out. */
+  /** For a skip, how many of the ordinals just below its own are left out and not settled. */
   long skipped() {
     return otherSlot - slot + 1;
+  }
+
+  /** The same skip, once the lowest of its ordinals is settled. */
+  Suspect lessOneSkipped() {
+    return new Suspect(flaw, slot, otherSlot - 1);
   }
 
   long window() {

@@ -35,6 +35,8 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.genesis.Signed;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.metrics.Counter;
 import org.tallyway.runtime.metrics.Metrics;
@@ -98,7 +100,17 @@ public final class Prosecutor {
     return isGone(bond, newest.get());
   }
 
-  /** The same under a reply's own status, which may be a moment newer. */
+  /** Ask once a status is known. */
+  public boolean aBondStands() {
+    return newest.get().bond() > 0;
+  }
+
+  /** The board's time. Ask once a status is known. */
+  public long timeMs() {
+    return newest.get().timeMs();
+  }
+
+  /** As {@link #isGone(long)}, under a reply's own status, which may be a moment newer. */
   public static boolean isGone(long bond, Status status) {
     return bond < status.bondNumber() || (bond == status.bondNumber() && status.bond() == 0);
   }
@@ -107,6 +119,13 @@ public final class Prosecutor {
   public CompletableFuture<Progress> report(Evidence evidence) {
     Hash id = evidence.caseId();
     var report = new Report(evidence, account.map(BoardAccount::name).orElse(null));
+    try {
+      var _ = Decoder.parse(report.toBytes(), Report::decode);
+    } catch (InvalidException unreadable) {
+      // The board would refuse the whole call, which looks like an outage and is repeated for ever.
+      LOG.log(Level.WARNING, "Some evidence cannot be filed: " + unreadable.getMessage());
+      return CompletableFuture.completedFuture(new Progress.Refused("the board cannot read it"));
+    }
     var judged = cases.computeIfAbsent(id, _ -> reports.settle(() -> report).thenApply(this::note));
     return judged.whenComplete((_, _) -> cases.remove(id));
   }

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.client.board.Certified;
 import org.tallyway.client.board.Progress;
 import org.tallyway.protocol.archive.EntryPage;
@@ -47,7 +48,7 @@ final class ChunkFetch {
   static final Duration DEMAND_AFTER = Duration.ofSeconds(5);
 
   /** A source may refuse a page for the sake of one entry, so failed pages shrink by this. */
-  private static final int SHRINK = 8;
+  static final int SHRINK = 8;
 
   /** The ledger may have been out of reach, and a receipt may be claimed late. */
   private static final Duration SEEK_AGAIN_AFTER = Duration.ofSeconds(10);
@@ -79,9 +80,8 @@ final class ChunkFetch {
 
   private boolean abandoned;
   private boolean missed;
-  private int leafAsked = -1;
+  private boolean passing;
   private @Nullable CompletableFuture<Certified<Progress>> demand;
-  private @Nullable CompletableFuture<Void> lastSearch;
 
   ChunkFetch(
       Loop loop,
@@ -150,11 +150,11 @@ final class ChunkFetch {
     return proofs;
   }
 
-  private int next() {
+  int next() {
     return first + entries.size();
   }
 
-  private boolean isWanted() {
+  boolean isWanted() {
     return !abandoned && !isDone();
   }
 
@@ -162,16 +162,56 @@ final class ChunkFetch {
     return window.firstSlot() + next();
   }
 
-  private void ask() {
+  /** Passes the next slots, as far as the mirror has gone without them before. */
+  void takeStandIns() {
     while (isWanted() && lost.next(nextSlot()) == nextSlot()) {
       take(next(), List.of(STAND_IN));
     }
-    if (!isWanted()) {
+  }
+
+  /** How many of the next entries, up to so many, may be asked for in one page. */
+  int room(int most) {
+    return (int) Math.min(Math.min(most, end - next()), lost.next(nextSlot()) - nextSlot());
+  }
+
+  /** Takes the page whenever it comes, if it is the next by then. */
+  CompletableFuture<Optional<EntryPage>> askFor(ArchiveApi server, int from, int wanted) {
+    return server
+        .entries(window, from, wanted)
+        .thenApply(
+            page -> {
+              page.ifPresent(got -> loop.execute(() -> takeIfNext(from, got)));
+              return page;
+            });
+  }
+
+  private void takeIfNext(int from, EntryPage page) {
+    if (from <= next()) {
+      take(from, page.entries(), page.proof());
+    }
+  }
+
+  /** Goes on without the next entry, and with its leaf if that is known. */
+  void goWithoutNext(Optional<Bytes> leaf) {
+    if (leaf.isEmpty()) {
+      lost.add(nextSlot());
+    }
+    take(next(), List.of(leaf.map(its -> new RawEntry(its, Optional.empty())).orElse(STAND_IN)));
+  }
+
+  private void ask() {
+    takeStandIns();
+    if (!isWanted() || passing) {
+      return;
+    }
+    if (lost.isGivenUp(window.window())) {
+      passing = true;
+      new LossPass(loop, prosecutor, sources.canvass(), lost, leaves, this).start();
       return;
     }
     long thisAttempt = ++attempt;
     int from = next();
-    int wanted = (int) Math.min(Math.min(limit, end - from), lost.next(nextSlot()) - nextSlot());
+    int wanted = room(limit);
     Loop.Timer hedge = loop.schedule(HEDGE_AFTER, this::askAnother);
     BiConsumer<Optional<EntryPage>, Boolean> ended =
         (page, newest) -> {
@@ -227,39 +267,11 @@ final class ChunkFetch {
       askAnother();
     } else {
       int rounds = failures / sources.size();
-      if (limit == 1 && isWanted() && lost.isGivenUp(window.window())) {
-        goWithout();
-      } else if (rounds >= ROUNDS_BEFORE_SHRINKING) {
+      if (rounds >= ROUNDS_BEFORE_SHRINKING) {
         limit = limit == 1 ? EntryPage.MAX_ENTRIES : Math.max(1, wanted / SHRINK);
       }
       Duration pause = FIRST_PAUSE.multipliedBy((long) rounds * rounds);
       loop.schedule(Collections.min(List.of(pause, LONGEST_PAUSE)), this::askAnother);
-    }
-  }
-
-  /** Goes on without the next entry, once one last search for its leaf is over. */
-  private void goWithout() {
-    if (lastSearch == null) {
-      lastSearch = leaves.seek(window, next(), end);
-    }
-    int index = next();
-    if (lastSearch.isDone() && leafAsked != index) {
-      leafAsked = index;
-      Optional<Bytes> shown = leaves.leafAt(nextSlot());
-      if (shown.isPresent()) {
-        goWithout(index, shown);
-      } else {
-        // It may have been shown while this watch was down, or before it restarted.
-        var _ = sources.leaf(window, index).thenAcceptAsync(leaf -> goWithout(index, leaf), loop);
-      }
-    }
-  }
-
-  private void goWithout(int index, Optional<Bytes> leaf) {
-    if (isWanted() && index == next()) {
-      leaf.ifPresentOrElse(
-          its -> take(index, List.of(new RawEntry(its, Optional.empty()))),
-          () -> lost.add(nextSlot()));
     }
   }
 

@@ -1,5 +1,6 @@
 package org.tallyway.watch.mirror;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -91,11 +92,11 @@ public final class Download {
     return ahead.stream().anyMatch(ChunkFetch::isStuck);
   }
 
-  /** Goes on without those entries, unless a source gives them at a last try. */
-  public void giveUp() {
+  /** Goes on without those entries that the log says it lacks, or after so much silence. */
+  public void giveUp(Duration silence) {
     ahead.stream()
         .filter(ChunkFetch::isStuck)
-        .forEach(fetch -> lost.giveUp(fetch.window().window()));
+        .forEach(fetch -> lost.giveUp(fetch.window().window(), silence, loop.nanoTime()));
   }
 
   public void abandon() {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.client.archive.ArchiveApi;
 import org.tallyway.protocol.archive.CertifiedLeaves;
 import org.tallyway.protocol.archive.EntryPage;
+import org.tallyway.protocol.archive.LackedEntries;
 import org.tallyway.protocol.archive.LeavesRequest;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.statement.StatementPage;
@@ -67,6 +68,12 @@ public final class LeaderLast {
                   }
                   return page;
                 });
+      }
+
+      @Override
+      public CompletableFuture<Optional<LackedEntries>> lacking(
+          WindowRecord window, int firstIndex, int limit) {
+        return archive.lacking(window, firstIndex, limit);
       }
 
       @Override

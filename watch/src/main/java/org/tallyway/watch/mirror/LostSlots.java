@@ -1,11 +1,12 @@
 package org.tallyway.watch.mirror;
 
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
@@ -14,8 +15,11 @@ import org.tallyway.protocol.wire.Wire;
 
 /** The sealed slots that a mirror goes without, in windows that have been given up. */
 public final class LostSlots {
-  private final Set<Long> givenUp = new HashSet<>();
+  private final Map<Long, Patience> givenUp = new HashMap<>();
   private final NavigableSet<Long> slots = new TreeSet<>();
+
+  /** How much more silence a window is allowed, and up to when silence has been counted. */
+  private record Patience(long leftNanos, long countedToNanos) {}
 
   /** Slots in a row, within one window. */
   public record Run(long first, int count) implements Wire {
@@ -68,12 +72,27 @@ public final class LostSlots {
     slots.clear();
   }
 
-  void giveUp(long window) {
-    givenUp.add(window);
+  /** {@code silence} is how long, in all, entries are then waited for of which nobody answers. */
+  void giveUp(long window, Duration silence, long nowNanos) {
+    givenUp.merge(
+        window,
+        new Patience(silence.toNanos(), nowNanos),
+        (old, anew) -> old.leftNanos() < anew.leftNanos() ? old : anew);
+  }
+
+  /**
+   * Counts a spell of silence in a window that was given up, and says whether it is waited out. No
+   * answer gives any time back, or a cheat could hold the audit up for ever.
+   */
+  boolean waitsOutSilence(long window, long fromNanos, long toNanos, int weight) {
+    Patience before = Objects.requireNonNull(givenUp.get(window));
+    long more = Math.clamp(toNanos - before.countedToNanos(), 0, toNanos - fromNanos);
+    givenUp.put(window, new Patience(before.leftNanos() - weight * more, toNanos));
+    return before.leftNanos() > 0;
   }
 
   boolean isGivenUp(long window) {
-    return givenUp.contains(window);
+    return givenUp.containsKey(window);
   }
 
   void add(long slot) {

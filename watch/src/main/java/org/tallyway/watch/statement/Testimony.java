@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.tallyway.archive.Prover;
 import org.tallyway.archive.pack.NotFetched;
+import org.tallyway.archive.window.LateLeaves;
 import org.tallyway.ledgerapi.OutcomeQuery;
 import org.tallyway.ledgerapi.OutcomeReader;
 import org.tallyway.ledgerapi.PerShard;
@@ -104,10 +105,11 @@ public final class Testimony {
   /**
    * Gives the outcomes in the order of the slots, or nothing if a slot is not mirrored or the
    * ledger says nothing. Refuses a slot that holds no leaf of the tag, and leaves out one whose
-   * entry is lost. The future never fails.
+   * leaf is lost. The future never fails.
    */
   public CompletableFuture<Optional<Placed>> outcomes(Hash tag, int lane, List<Long> slots) {
-    Optional<List<OutcomeQuery>> leaves = prove(lane, prover -> sealed(prover, tag, lane, slots));
+    Optional<List<OutcomeQuery>> leaves =
+        prove(lane, prover -> sealed(prover, late(lane), tag, lane, slots));
     Optional<Status> board = watch.boardStatus();
     if (leaves.isEmpty() || board.isEmpty() || queues.isEmpty()) {
       return completedFuture(Optional.empty());
@@ -123,8 +125,12 @@ public final class Testimony {
     return watch.lane(lane).map(LaneWatch::wholeWindows).orElse(0L);
   }
 
+  private LateLeaves late(int lane) {
+    return watch.lane(lane).orElseThrow().archive().lateLeaves();
+  }
+
   private static Optional<List<OutcomeQuery>> sealed(
-      Prover prover, Hash tag, int lane, List<Long> slots) {
+      Prover prover, LateLeaves late, Hash tag, int lane, List<Long> slots) {
     List<Optional<Bytes>> read = NotFetched.each(slots, prover::leaf);
     var leaves = new ArrayList<OutcomeQuery>();
     for (int i = 0; i < slots.size(); i++) {
@@ -136,6 +142,7 @@ public final class Testimony {
       // A window that lacks an entry gives no proofs, but its other leaves were proven on arrival.
       Optional<Leaf> leaf =
           sealed
+              .or(() -> late.at(slot))
               .or(() -> prover.heldLeaf(slot))
               .flatMap(bytes -> Leaf.wellFormed(bytes, slot))
               .filter(its -> its.tag().equals(tag));

@@ -76,7 +76,7 @@ class FindingsTest {
     var findings = new Findings();
     LongStream.rangeClosed(1, 1000).forEach(window -> findings.suspect(skipIn(window), notes));
 
-    findings.makeWay(skipIn(1), notes);
+    findings.makeWay(List.of(skipIn(1)), notes);
     findings.admitWaiting(notes, window -> window < 1000);
 
     assertTrue(findings.suspects().contains(skipIn(1000)));

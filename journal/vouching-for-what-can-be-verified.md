@@ -1,0 +1,46 @@
+# A watch vouches only for what a worker can verify
+
+## The problem
+
+Every verifier refuses a bucket of over 512 rows, and only the honest log kept to that. A tester who played the operator sealed 513, and the watches vouched. A claw-back was executed that no statement could list, and the bond stood.
+The same size jammed the watches' evidence and filled their heaps. It was also the second release in which a cheat filled a watch's places.
+
+## Where the crowd is noticed
+
+| Option | Verdict |
+| --- | --- |
+| Raise the verifiers' limit | A bucket is hashed flat, so its proof grows without bound. |
+| A board rule | It needs a new level, and the board sees only a root. |
+| When the window is compared | A seal knows each bucket's size. But a window can be saved before it is compared, so that needs another durable list. And the next window's reads of a huge bucket come first. |
+| As each page is appended | Chosen. The rows at opening and those gained since are both in memory, and findings are saved with the mirror. The demand is filed before the window ends. |
+
+The first plan had missed that conceded gaps add rows which the mirror does not have. A full bucket and one paid gap made a root that was explained, and unreadable. So `RaisedCounts` notes that too.
+
+## What it costs, and whom
+
+The demand asks for a count and names the seal. A count is never paid for, so an unnamed demand would take every later bond. Naming also spares a log from before the limit, which came a day before the first pledge.
+Only a window that adds an account is charged. A later one with an old account of that bucket is excluded for nothing, since an honest log takes such decisions. That delays the other holds of that window, which is the price of one rule for all bonds.
+
+A root may hide the crowd. The search then needs the mirror's own bucket, and comparing 150,000 rows was quadratic. It gets the first 513, of which any readable bucket lacks one.
+
+## The worker's list
+
+Excluding is not enough: a claw-back can be vouched for first, and its bucket crowded in the next window.
+
+| Option | Verdict |
+| --- | --- |
+| Keep the last proof from before the crowd | No verifier would change. But wages that are paid after it would never be listed, and a mirror that is crowded already has none. |
+| List from the census if there is no count | The operator would then serve an old count. |
+| List whatever lies beyond the newest count to be had | Chosen, in both verifiers. It also covers a watch that has disputed the counts for over 64 windows, while the log is silent. |
+
+## Places
+
+Closing the cases of a lost bond ends the known script. It leaves 256 skips of many paid ordinals each, which make progress and hold every place for a deadline an ordinal.
+So there is one rule whatever a case waits for: it yields after three deadlines. A skip yields after each ordinal. It now goes from the lowest up, so what is left of it fits the stored form.
+A case yields only if the head of the queue is of its own kind. Otherwise a crowd's case that was refused once would have gone behind a million skips.
+
+The proofs that a restart lost are now one proof, saved with the findings. Storing each page's ends at every save would have left about 600 MB a day in the index. A note is not enough, since notes outlast a crash and the mirror does not.
+
+## Not done
+
+- The mirror still reads a whole bucket for each account in it, so a second huge crowd in one bucket slows that lane's audit by the square. The bond is demanded before that.

@@ -2138,6 +2138,8 @@ components:
       properties:
         lane: {$ref: "#/components/schemas/Count"}
         searching: {type: boolean, description: "Post no bond while this is true."}
+        more_lost: {type: boolean, description: "The lane has found entries of an object that nobody has, and that are not written off."}
+        written_off: {type: array, items: {$ref: "#/components/schemas/SlotRun"}}
     SlotRun:
       type: object
       required: [first_slot, count]

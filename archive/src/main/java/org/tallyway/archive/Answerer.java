@@ -74,6 +74,11 @@ public final class Answerer {
     } catch (DamagedException damage) {
       archive.noteUnproven(part);
       throw damage;
+    } catch (NotFetched cold) {
+      if (archive.packed().badObjects().filter(bad -> bad.isSuspect(part.slot())).isPresent()) {
+        archive.noteUnproven(part);
+      }
+      throw cold;
     }
     if (read.isEmpty()) {
       archive.noteUnproven(part);

@@ -1,5 +1,8 @@
 package org.tallyway.archive;
 
+import org.tallyway.archive.pack.Suspects;
+import org.tallyway.archive.pack.BlockSpan;
+import org.tallyway.archive.window.BlockRefill;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -273,6 +276,7 @@ public final class Archive implements AutoCloseable {
             new Packing(
                 new Packer(windows, leastTileBytes), windows, objects.loop(), whileOpen(packer)));
     if (keepsSpare) {
+      windows.packed.noteBadObjectsIn(new Suspects(index));
       cutChains = Optional.of(new CutChains(index, windows, byOrdinal, whileOpen(packer)));
     }
     return this;
@@ -292,7 +296,7 @@ public final class Archive implements AutoCloseable {
    */
   public void writeOff(List<Loss> lines) {
     windows.writtenOff.add(lines);
-    windows.packed.forgetUnproven();
+    windows.packed.follow(lines);
   }
 
   public WrittenOff writtenOff() {
@@ -717,6 +721,11 @@ public final class Archive implements AutoCloseable {
   public CompletableFuture<?> syncNotes() {
     saving = saving.thenRunAsync(index::flush, background);
     return saving;
+  }
+
+  /** See {@link BlockRefill}. */
+  public Optional<Bytes> rebuild(BlockSpan block, List<Bytes> records, List<Hash> path) {
+    return new BlockRefill(windows, block, records, path).rebuild();
   }
 
   public EntryRefill refill() {

@@ -1,5 +1,6 @@
 package org.tallyway.log;
 
+import org.tallyway.protocol.window.Windows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -36,9 +37,13 @@ final class RigWriteOff {
 
   /** How many entries are lost. Empty if the lane cannot tell. */
   Optional<Long> survey() {
+    return surveyFrom(Windows.MAX_WINDOW);
+  }
+
+  Optional<Long> surveyFrom(long window) {
     survey = rig.clock.nanoTime() + 1;
     for (int second = 0; second < MOST_SECONDS; second++) {
-      Response reply = post(WriteOffRoutes.SURVEY_PATH, "{'survey': %d}".formatted(survey));
+      Response reply = post(WriteOffRoutes.SURVEY_PATH, "{'survey': %d, 'from_window': %d}".formatted(survey, window));
       JsonValue json = Json.parse(reply.body());
       if (json.has("lost")) {
         return Optional.of(

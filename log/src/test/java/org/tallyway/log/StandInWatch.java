@@ -1,5 +1,10 @@
 package org.tallyway.log;
 
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.archive.pack.NotFetched;
+import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.merkle.MemoryTree;
+import org.tallyway.protocol.crypto.Hash;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -45,6 +50,8 @@ final class StandInWatch {
 
   /** It has gone past this many of the lane's first entries, and keeps only their leaves. */
   int lostAtFirst;
+
+  int recordsInPage = 50;
 
   /** Stands between the copy and a lane that asks for it. */
   UnaryOperator<List<JournalPiece>> spoiler = pieces -> pieces;
@@ -132,6 +139,19 @@ final class StandInWatch {
                     .map(all -> all.stream().skip(first).limit(Math.min(limit, 500)).toList()));
       }
 
+      @Override
+      public CompletableFuture<Optional<List<Hash>>> path(WindowRecord window, int index) {
+        var tree = new MemoryTree();
+        windowsOf(window.lane())
+            .get((int) window.window())
+            .forEach(entry -> tree.add(Merkle.leaf(entry.leaf().array())));
+        return answer(
+            () ->
+                Optional.of(
+                    Merkle.inclusionPath(
+                        index, Windows.SIZE, Windows.withVoids(tree.size(), tree))));
+      }
+
       private <T> CompletableFuture<Optional<T>> answer(Supplier<Optional<T>> found) {
         return completedFuture(running && node.reachesWatch ? found.get() : Optional.empty());
       }
@@ -157,7 +177,7 @@ final class StandInWatch {
         }
         var _ = archive.closeWindow().join();
       }
-      return archive.refill().recordsFrom(slot, 50);
+      return archive.refill().recordsFrom(slot, recordsInPage);
     }
   }
 
@@ -192,7 +212,7 @@ final class StandInWatch {
           .archive()
           .map(archive -> archive.entries(window.firstSlot(), window.used()))
           .filter(entries -> entries.size() == window.used());
-    } catch (DamagedException damage) {
+    } catch (DamagedException | NotFetched lacked) {
       return Optional.empty();
     }
   }
@@ -216,6 +236,11 @@ final class StandInWatch {
 
     @Override
     public CompletableFuture<Optional<List<Bytes>>> records(int lane, long slot) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Optional<List<Hash>>> path(WindowRecord window, int index) {
       throw new UnsupportedOperationException();
     }
 

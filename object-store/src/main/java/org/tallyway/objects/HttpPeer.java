@@ -66,6 +66,10 @@ public final class HttpPeer implements ObjectSource {
         id.name().contains("/history/") ? WatchTeam.holders(lane, trust).stream() : Stream.empty());
   }
 
+  boolean isWatch() {
+    return peer.role() == Role.WATCH;
+  }
+
   @Override
   public String name() {
     return peer.name() + " at " + peer.url();

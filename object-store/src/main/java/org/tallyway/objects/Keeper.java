@@ -1,5 +1,7 @@
 package org.tallyway.objects;
 
+import java.util.Set;
+import java.util.HashSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -73,6 +75,7 @@ final class Keeper {
   /** Guarded by this. */
   private final SequencedMap<ObjectId, Task> retries = new LinkedHashMap<>();
 
+  private final Set<ObjectId> unlisted = new HashSet<>();
   private Duration betweenRetries = IDLE;
 
   /**
@@ -126,6 +129,19 @@ final class Keeper {
    */
   void suspect(ObjectId id, boolean untilMended) {
     var _ = retryLater(new Task(id, () -> duty.verify(id), true, () -> untilMended));
+  }
+
+  /** For an object that a walk may have passed. */
+  void placeSoon(ObjectId id) {
+    if (!retryLater(new Task(id, () -> duty.place(id, true), false, () -> true))) {
+      doubtAll();
+    }
+  }
+
+  /** For an object that is no longer listed. */
+  synchronized void forget(ObjectId id) {
+    unlisted.add(id);
+    retries.remove(id);
   }
 
   /** The objects that have yet to be seen to, those that failed included. */
@@ -311,6 +327,9 @@ final class Keeper {
 
   /** False if there is no room for it. */
   private synchronized boolean retryLater(Task task) {
+    if (unlisted.contains(task.id())) {
+      return true;
+    }
     if (retries.size() < MAX_RETRIES) {
       retries.putIfAbsent(task.id(), task);
     }
@@ -336,7 +355,7 @@ final class Keeper {
   }
 
   private synchronized Duration retried(Task task, boolean over) {
-    if (over) {
+    if (over || unlisted.contains(task.id())) {
       retries.remove(task.id());
       betweenRetries = IDLE;
       return Duration.ZERO;

@@ -67,7 +67,11 @@ public final class LocalFolder {
 
   /** Reads a range that lies within the object, and checks nothing but that it is there. */
   public ObjectRead<byte[]> read(ObjectId id, long offset, int length) {
-    try (FileChannel file = FileChannel.open(file(id))) {
+    return read(file(id), offset, length);
+  }
+
+  static ObjectRead<byte[]> read(Path path, long offset, int length) {
+    try (FileChannel file = FileChannel.open(path)) {
       return read(file, offset, length);
     } catch (NoSuchFileException absent) {
       return new ObjectRead.Missing<>();

@@ -1,5 +1,6 @@
 package org.tallyway.objects;
 
+import org.tallyway.runtime.store.ObjectRead;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -65,6 +66,11 @@ public final class ObjectWriter implements AutoCloseable {
     return path;
   }
 
+  /** Reads back what was written, until the object is finished. Any thread may. */
+  public ObjectRead<byte[]> read(long offset, int length) {
+    return LocalFolder.read(path, offset, length);
+  }
+
   /** The offset of the next byte. */
   public long size() {
     return hash.size();
@@ -84,6 +90,11 @@ public final class ObjectWriter implements AutoCloseable {
       place(expected);
     }
     return same;
+  }
+
+  /** Keeps a copy that has some bad parts, in place of one that has more. */
+  public void finishAsDamagedCopyOf(ObjectId id) {
+    place(id);
   }
 
   private void place(ObjectId id) {

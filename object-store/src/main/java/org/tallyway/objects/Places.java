@@ -1,5 +1,9 @@
 package org.tallyway.objects;
 
+import java.util.function.Supplier;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.tallyway.protocol.wire.Bytes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
@@ -47,6 +51,10 @@ final class Places {
   final StoredObjects.World world;
   final StorePlan plan;
   final List<Store> stores;
+
+  /** See {@link StoredObjects#takeThoseWithoutWholeCopy}. */
+  final Set<ObjectId> withoutWholeCopy = ConcurrentHashMap.newKeySet();
+
   private final List<Store> former;
   private final Map<String, Remote> peers = new HashMap<>();
 
@@ -153,6 +161,48 @@ final class Places {
     return readWhole(source, id, _ -> {});
   }
 
+  /** A store that the plan has given up is asked too, but is not waited for. */
+  CompletableFuture<Search> search(Range<Bytes> range) {
+    return searchIn(() -> stores.stream().map(Store::remote), range)
+        .thenCompose(
+            stored ->
+                unlessFound(stored, () -> peersOf(range.id()).filter(its -> !its.isWatch()), range)
+                    .thenCompose(
+                        lent ->
+                            unlessFound(lent, () -> former.stream().map(Store::remote), range)
+                                .thenApply(last -> searchOf(stored, lent, last))));
+  }
+
+  private static Search searchOf(ObjectRead<?> stored, ObjectRead<?> lent, ObjectRead<Bytes> last) {
+    return new Search(
+        last instanceof ObjectRead.Found<Bytes>(var bytes) ? Optional.of(bytes) : Optional.empty(),
+        stored instanceof ObjectRead.Unavailable,
+        lent instanceof ObjectRead.Unavailable);
+  }
+
+  private CompletableFuture<ObjectRead<Bytes>> unlessFound(
+      ObjectRead<Bytes> earlier, Supplier<Stream<Remote>> sources, Range<Bytes> range) {
+    return earlier instanceof ObjectRead.Found
+        ? completedFuture(earlier)
+        : searchIn(sources, range);
+  }
+
+  private CompletableFuture<ObjectRead<Bytes>> searchIn(
+      Supplier<Stream<Remote>> sources, Range<Bytes> range) {
+    return supplyAsync(
+            () ->
+                new HedgedRead<>(
+                        range,
+                        new ObjectRead.Missing<>(),
+                        sources.get().sorted(Comparator.comparingLong(Remote::rank)).toList(),
+                        world.loop(),
+                        world.workers(),
+                        (_, _) -> {})
+                    .start(),
+            world.loop())
+        .thenCompose(read -> read);
+  }
+
   /** An unfinished file that holds the first sound copy. The caller must close it. */
   CompletableFuture<Optional<ObjectWriter>> download(ObjectId id) {
     return supplyAsync(
@@ -168,6 +218,7 @@ final class Places {
   private CompletableFuture<Optional<ObjectWriter>> download(
       ObjectId id, Iterator<Remote> sources) {
     if (!sources.hasNext()) {
+      withoutWholeCopy.add(id);
       return completedFuture(Optional.empty());
     }
     ObjectWriter file = world.local().create();

@@ -47,6 +47,11 @@ final class Remote {
     return source.name();
   }
 
+  /** A watch is another party's, so the operator can neither bring it back nor remove it. */
+  boolean isWatch() {
+    return source instanceof HttpPeer peer && peer.isWatch();
+  }
+
   /** Why the last read got no answer, if it got none. */
   Optional<String> failure() {
     return Optional.ofNullable(failure);

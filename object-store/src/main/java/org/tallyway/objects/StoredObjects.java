@@ -1,5 +1,9 @@
 package org.tallyway.objects;
 
+import java.util.Set;
+import java.util.function.Predicate;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.protocol.wire.Bytes;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -222,6 +226,39 @@ public final class StoredObjects {
                         range, own, sources.get(), world.loop(), world.workers(), onBadCopy)
                     .start(),
             world.loop());
+  }
+
+  /**
+   * Asks every store and replica for a range, and mends nothing. It completes on a worker, and
+   * never fails.
+   */
+  public CompletableFuture<Search> search(
+      ObjectId id, long offset, int length, Predicate<byte[]> isRight) {
+    Places now = places;
+    Function<byte[], Bytes> check =
+        bytes -> {
+          InvalidException.require(isRight.test(bytes), "they are other bytes");
+          return Bytes.wrap(bytes);
+        };
+    return now.search(new Range<>(id, offset, length, check))
+        .thenApply(
+            search -> search.or(new Search(Optional.empty(), mayHaveOtherStoresThan(now), false)));
+  }
+
+  /**
+   * The objects in a folder that no place has given whole when one was wanted, since the last call.
+   * Only their owner can put such a one together from its parts.
+   */
+  public List<ObjectId> takeThoseWithoutWholeCopy(String folder) {
+    Set<ObjectId> all = places.withoutWholeCopy;
+    List<ObjectId> taken = all.stream().filter(id -> id.name().startsWith(folder)).toList();
+    taken.forEach(all::remove);
+    return taken;
+  }
+
+  /** Says that a catalog now lists one object in another's place. The old copies stay. */
+  public void relist(ObjectId old, ObjectId now) {
+    upkeep.ifPresent(work -> work.relist(old, now));
   }
 
   /** Fetches a whole object into the local folder, unless it is there, and says whether it is. */

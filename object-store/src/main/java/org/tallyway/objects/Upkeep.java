@@ -131,6 +131,12 @@ final class Upkeep {
     keepers.forEach(keeper -> keeper.keep(name, catalog));
   }
 
+  void relist(ObjectId old, ObjectId now) {
+    keepers.forEach(keeper -> keeper.forget(old));
+    local.placeSoon(now);
+    stores.forEach(kept -> kept.keeper().placeSoon(now));
+  }
+
   void suspectLocal(ObjectId id) {
     local.suspect(id, true);
   }

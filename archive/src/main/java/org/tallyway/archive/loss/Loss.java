@@ -26,6 +26,8 @@ public sealed interface Loss extends Wire {
           new Node(in.number(), in.number(Windows.BITS), in.number(), Hash.decode(in));
       case Searched.KIND -> new Searched(in.number());
       case Applied.KIND -> new Applied(in.number());
+      case WholeBlock.KIND -> new WholeBlock(in.number());
+      case Remade.KIND -> new Remade(in.number(), in.number(), Hash.decode(in), Hash.decode(in));
       default -> throw new InvalidException("a line of a write-off has an unknown kind");
     };
   }
@@ -65,6 +67,32 @@ public sealed interface Loss extends Wire {
     @Override
     public void encode(Encoder out) {
       out.u8(KIND).number(first).number(count).number(afterLink).number(beforeLink);
+    }
+  }
+
+  /**
+   * A block of an object of which nobody has a sound copy, so that its hashes are lost with its
+   * entries. Its {@link Slots} follow. Release 0.5.0 cannot read this line, or the next.
+   */
+  record WholeBlock(long firstSlot) implements Loss {
+    private static final int KIND = 8;
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).number(firstSlot);
+    }
+  }
+
+  /**
+   * The object of these windows has a new hash, with zeros for its lost blocks. So it has sound
+   * copies again, which can be checked, uploaded and copied as any other.
+   */
+  record Remade(long firstWindow, long endWindow, Hash former, Hash hash) implements Loss {
+    private static final int KIND = 9;
+
+    @Override
+    public void encode(Encoder out) {
+      out.u8(KIND).number(firstWindow).number(endWindow).put(former).put(hash);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.tallyway.archive.loss;
 
+import java.util.SequencedSet;
+import java.util.LinkedHashSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +33,9 @@ public final class WrittenOff {
 
   private final LostRuns runs = new LostRuns(List.of());
   private final NavigableSet<Long> objectEnds = new TreeSet<>();
+  private final NavigableSet<Long> blocks = new TreeSet<>();
+  private final NavigableSet<Long> toRemake = new TreeSet<>();
+  private final Map<Long, SequencedSet<Hash>> objectHashes = new HashMap<>();
   private final Map<Long, Bytes> leaves = new HashMap<>();
   private final Set<Place> ordinals = new HashSet<>();
   private final LostLinks links = new LostLinks();
@@ -40,6 +45,8 @@ public final class WrittenOff {
 
   /** By window, the last line that has changed what is known of it. */
   private final Map<Long, Long> unsearchedWindows = new TreeMap<>();
+
+  private long objectLines;
 
   /** Lets a lane that has lost nothing take no lock. */
   private volatile long lines;
@@ -54,6 +61,20 @@ public final class WrittenOff {
           runs.add(run);
           unsearchedRuns.put(line, run);
           unsearchedWindows.put(run.window(), line);
+        }
+        case Loss.WholeBlock(long firstSlot) -> {
+          objectLines++;
+          blocks.add(firstSlot);
+          toRemake.add(Windows.windowOf(firstSlot));
+          unsearchedWindows.put(Windows.windowOf(firstSlot), line);
+        }
+        case Loss.Remade object -> {
+          objectLines++;
+          toRemake.subSet(object.firstWindow(), object.endWindow()).clear();
+          SequencedSet<Hash> hashes =
+              objectHashes.computeIfAbsent(object.firstWindow(), _ -> new LinkedHashSet<>());
+          hashes.add(object.former());
+          hashes.addFirst(object.hash());
         }
         case Loss.ObjectEnd(long window) -> objectEnds.add(window);
         case Loss.Receipt(PublicPart part) -> {
@@ -77,6 +98,40 @@ public final class WrittenOff {
       line++;
     }
     lines = line;
+  }
+
+  /** How many lines have changed an object. */
+  public synchronized long objectLines() {
+    return objectLines;
+  }
+
+  /** Whether the block that begins at a slot is lost whole. */
+  public boolean hasBlock(long firstSlot) {
+    return lines > 0 && hasBlockAmong(firstSlot, firstSlot + 1);
+  }
+
+  public synchronized boolean hasBlockAmong(long firstSlot, long endSlot) {
+    return !blocks.subSet(firstSlot, endSlot).isEmpty();
+  }
+
+  /** The first slot of each such block. */
+  public synchronized List<Long> blocks() {
+    return List.copyOf(blocks);
+  }
+
+  /** The windows with such a block whose objects have not been {@linkplain Loss.Remade remade}. */
+  public synchronized List<Long> windowsToRemake() {
+    return List.copyOf(toRemake);
+  }
+
+  /** Those of a remade object, the present one first. Any other object has none. */
+  public List<Hash> hashesOfObject(long firstWindow) {
+    if (lines == 0) {
+      return List.of();
+    }
+    synchronized (this) {
+      return Optional.ofNullable(objectHashes.get(firstWindow)).map(List::copyOf).orElse(List.of());
+    }
   }
 
   public synchronized List<Loss.Slots> runs() {
@@ -107,6 +162,10 @@ public final class WrittenOff {
   /** The window before which an object that begins at this one must end, if there is one. */
   public synchronized Optional<Long> objectEndAfter(long window) {
     return Optional.ofNullable(objectEnds.higher(window));
+  }
+
+  public synchronized int leavesKnown() {
+    return leaves.size();
   }
 
   /** Nothing has checked it against the seal. */

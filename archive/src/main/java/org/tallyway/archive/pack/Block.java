@@ -1,5 +1,6 @@
 package org.tallyway.archive.pack;
 
+import java.util.stream.IntStream;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.util.ArrayList;
@@ -101,6 +102,13 @@ public final class Block {
     require(
         !rooted || PackedSlot.climb(root, first / SLOTS, path).equals(windowRoot),
         "a block is not under its window's root");
+  }
+
+  /** Stands for a block that is written off. All that it has comes from the write-offs. */
+  static Block standIn(BlockSpan span, Hash windowRoot, WrittenOff writtenOff) {
+    var empty = new BlockWriter(span.firstSlot(), span.position());
+    IntStream.range(0, span.slots()).forEach(_ -> empty.addHash(UNKNOWN, span.endPosition()));
+    return new Block(empty.finish(span.used(), (_, _) -> UNKNOWN), windowRoot, writtenOff);
   }
 
   /**

@@ -20,7 +20,10 @@ final class BlockCache {
 
   /** Checks a block's bytes, and keeps it. */
   Block open(BlockPlace place, byte[] bytes) {
-    Block block = place.open(bytes);
+    return keep(place, place.open(bytes));
+  }
+
+  Block keep(BlockPlace place, Block block) {
     synchronized (this) {
       blocks.put(place.row().firstSlot() / Block.SLOTS, block);
       if (blocks.size() > KEPT) {

@@ -1,5 +1,6 @@
 package org.tallyway.archive.pack;
 
+import java.util.function.Consumer;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -34,13 +35,16 @@ final class BlockFetcher {
   private final SlotCache cache;
   private final BlockCache opened;
   private final LongFunction<PackedSlot> slotAround;
+  private final Consumer<BlockPlace> onFailure;
   private final Map<ColdRead, FetchQueue> queues = new ConcurrentHashMap<>();
 
   BlockFetcher(
       PackedWindows.Home home,
       SlotCache cache,
       BlockCache opened,
-      LongFunction<PackedSlot> slotAround) {
+      LongFunction<PackedSlot> slotAround,
+      Consumer<BlockPlace> onFailure) {
+    this.onFailure = onFailure;
     this.home = home;
     this.cache = cache;
     this.opened = opened;
@@ -101,10 +105,13 @@ final class BlockFetcher {
       return objects
           .read(place.object(), place.row().offset(), place.row().length(), check)
           .thenApply(
-              read ->
-                  read instanceof ObjectRead.Found<List<List<PackedSlot>>>(var parts)
-                      ? parts
-                      : List.of());
+              read -> {
+                if (read instanceof ObjectRead.Found<List<List<PackedSlot>>>(var parts)) {
+                  return parts;
+                }
+                home.whileOpen().execute(() -> onFailure.accept(place));
+                return List.of();
+              });
     }
 
     private CompletableFuture<Boolean> take(

@@ -20,7 +20,11 @@ public record BlockRow(
     return new BlockRow(firstSlot, position, object, offset, block.length, digestOf(block));
   }
 
-  static long digestOf(byte[] block) {
+  boolean fits(byte[] block) {
+    return block.length == length && digestOf(block) == digest;
+  }
+
+  private static long digestOf(byte[] block) {
     return Sha256.of(block).w0();
   }
 

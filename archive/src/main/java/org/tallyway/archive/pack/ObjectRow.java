@@ -27,6 +27,10 @@ record ObjectRow(long firstWindow, long endWindow, long size, Hash hash) {
     return new Encoder(BYTES).i64(firstWindow).i64(endWindow).i64(size).put(hash).toArray();
   }
 
+  ObjectRow withHash(Hash other) {
+    return new ObjectRow(firstWindow, endWindow, size, other);
+  }
+
   ObjectId id(int lane) {
     return new ObjectId(nameOf(lane, firstWindow, endWindow), size, hash);
   }

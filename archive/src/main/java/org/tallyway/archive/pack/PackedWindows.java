@@ -1,5 +1,10 @@
 package org.tallyway.archive.pack;
 
+import java.util.function.LongToIntFunction;
+import java.util.Map;
+import org.tallyway.archive.loss.Loss;
+import org.tallyway.objects.LocalFolder;
+import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -56,12 +61,19 @@ public final class PackedWindows implements Stored {
   private final Table objects;
   private final Table blocks;
   private final LongFunction<Hash> windowRoots;
+  private final LongToIntFunction usedSlots;
+  private volatile Optional<BadObjects> bad = Optional.empty();
   private volatile @Nullable Attached attached;
   private volatile PackedMark added;
   private volatile PackedMark saved;
 
   public PackedWindows(
-      Directory directory, PackedMark mark, LongFunction<Hash> windowRoots, WrittenOff writtenOff) {
+      Directory directory,
+      PackedMark mark,
+      LongFunction<Hash> windowRoots,
+      LongToIntFunction usedSlots,
+      WrittenOff writtenOff) {
+    this.usedSlots = usedSlots;
     this.writtenOff = writtenOff;
     this.windowRoots = windowRoots;
     long segmentBytes = SegmentedFile.LARGE_SEGMENT_BYTES;
@@ -90,8 +102,19 @@ public final class PackedWindows implements Stored {
     attached =
         new Attached(
             home,
-            new BlockFetcher(home, cache, opened, position -> slotAround(position, _ -> false)));
+            new BlockFetcher(home, cache, opened, position -> slotAround(position, _ -> false),
+                place -> bad.ifPresent(its -> its.noteUnread(place.row()))));
     home.objects().keep(ObjectRow.folderOf(home.lane()), new Listed(home));
+  }
+
+  /** For a log, after {@link #keepIn}. A watch copies afresh what it has lost. */
+  public void noteBadObjectsIn(Suspects suspects) {
+    bad = Optional.of(new BadObjects(this, attached().home(), suspects, writtenOff));
+  }
+
+  /** Empty unless this is a log's. */
+  public Optional<BadObjects> badObjects() {
+    return bad;
   }
 
   /** Covers every object that was added. Each is durable, and {@link #sync} makes its rows so. */
@@ -120,10 +143,44 @@ public final class PackedWindows implements Stored {
     return new PackedWindow(this, window, used).slots(from, to).map(PackedSlot::leaf).toList();
   }
 
-  /** Says that the write-offs have supplied more hashes. */
-  public void forgetUnproven() {
+  /**
+   * The paths that sound blocks give, for the first slot of each block among those indexes. Each
+   * leads from the leaf to the window's root.
+   */
+  public Map<Integer, List<Hash>> provenPaths(long window, int used, int from, int to) {
+    return new PackedWindow(this, window, used)
+        .slots(from, to)
+        .filter(slot -> slot.slot() % Block.SLOTS == 0 && slot.hasProof())
+        .collect(Collectors.toMap(slot -> Windows.indexOf(slot.slot()), PackedSlot::path));
+  }
+
+  /** Says that the write-offs have these further lines, which may have come before. */
+  public void follow(List<Loss> lines) {
+    for (Loss line : lines) {
+      if (line instanceof Loss.Remade remade) {
+        relist(remade.firstWindow());
+      }
+    }
     opened.clear();
     cache.forgetUnproven();
+  }
+
+  /** A backup reads the list and no write-off, so the list gets the new hash too. */
+  private void relist(long firstWindow) {
+    try {
+      long number = Bisection.first(objects.size(), each -> row(each).firstWindow() >= firstWindow);
+      if (number < objects.size() && row(number).firstWindow() == firstWindow) {
+        ObjectRow old = row(number);
+        ObjectRow now = old.withHash(object(number).hash());
+        if (!now.equals(old)) {
+          objects.replace(number, now.toRow());
+          Home home = attached().home();
+          home.objects().relist(old.id(home.lane()), now.id(home.lane()));
+        }
+      }
+    } catch (DamagedException nowAmongTheFlaws) {
+      // Reads go by the write-offs, and the next opening comes here again.
+    }
   }
 
   /** No entry of a window that is packed, or of a later one, lies before this position. */
@@ -165,7 +222,19 @@ public final class PackedWindows implements Stored {
   }
 
   public ObjectId object(long number) {
-    return ObjectRow.parse(objects.get(number)).id(attached().home().lane());
+    return copiesOf(number).getFirst();
+  }
+
+  ObjectRow row(long object) {
+    return ObjectRow.parse(objects.get(object));
+  }
+
+  /** See {@link BlockPlace#copies}. */
+  private List<ObjectId> copiesOf(long object) {
+    ObjectRow row = row(object);
+    List<Hash> remade = writtenOff.hashesOfObject(row.firstWindow());
+    return (remade.isEmpty() ? List.of(row.hash()) : remade)
+        .stream().map(hash -> row.withHash(hash).id(attached().home().lane())).toList();
   }
 
   public BlockRow block(long number) {
@@ -205,22 +274,50 @@ public final class PackedWindows implements Stored {
 
   /** The test must pass for all blocks up to some one, and for no later. */
   BlockPlace lastBlockWhere(Predicate<BlockRow> test) {
-    BlockRow row = block(Bisection.first(saved.blocks(), number -> !test.test(block(number))) - 1);
+    return placeOf(block(blocksWhere(test) - 1));
+  }
+
+  /** How many of the first blocks pass such a test. */
+  long blocksWhere(Predicate<BlockRow> test) {
+    return Bisection.first(saved.blocks(), number -> !test.test(block(number)));
+  }
+
+  BlockSpan spanOf(long number) {
+    PackedMark mark = saved;
+    BlockRow row = block(number);
+    return new BlockSpan(
+        row,
+        usedSlots.applyAsInt(Windows.windowOf(row.firstSlot())),
+        number + 1 < mark.blocks() ? block(number + 1).position() : mark.entriesEnd());
+  }
+
+  BlockSpan spanAround(long slot) {
+    return spanOf(blocksWhere(row -> row.firstSlot() <= slot) - 1);
+  }
+
+  BlockPlace placeOf(BlockRow row) {
     return new BlockPlace(
-        object(row.object()),
+        copiesOf(row.object()),
         row,
         windowRoots.apply(Windows.windowOf(row.firstSlot())),
         writtenOff);
   }
 
-  /** Empty unless this node's own copy of the block is sound. */
+  /** Empty unless this node's own copy of the block is sound, or the block is written off. */
   Optional<Block> local(BlockPlace place) {
-    ObjectRead<byte[]> read =
-        attached()
-            .home()
-            .objects()
-            .local()
-            .read(place.object(), place.row().offset(), place.row().length());
+    BlockRow row = place.row();
+    if (writtenOff.hasBlock(row.firstSlot())) {
+      Block standIn = Block.standIn(spanAround(row.firstSlot()), place.windowRoot(), writtenOff);
+      return Optional.of(opened.keep(place, standIn));
+    }
+    LocalFolder folder = attached().home().objects().local();
+    return place.copies().stream()
+        .flatMap(copy -> open(place, folder.read(copy, row.offset(), row.length())).stream())
+        .findFirst()
+        .or(() -> bad.flatMap(its -> its.mendedSoFar(row)).flatMap(read -> open(place, read)));
+  }
+
+  private Optional<Block> open(BlockPlace place, ObjectRead<byte[]> read) {
     try {
       return read instanceof ObjectRead.Found<byte[]>(var bytes)
           ? Optional.of(opened.open(place, bytes))

@@ -1,5 +1,6 @@
 package org.tallyway.archive.serve;
 
+import org.tallyway.protocol.crypto.Hash;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -25,4 +26,7 @@ public interface HistoryApi {
   /** From 1 to {@code limit} entries of a window, which have been proven under its root. */
   CompletableFuture<Optional<List<RawEntry>>> entries(
       WindowRecord window, int firstIndex, int limit);
+
+  /** The 20 proven hashes from a used slot to its window's root, leaf first. */
+  CompletableFuture<Optional<List<Hash>>> path(WindowRecord window, int index);
 }

@@ -1,5 +1,6 @@
 package org.tallyway.archive.serve;
 
+import org.tallyway.protocol.crypto.Hash;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -62,9 +63,17 @@ public record HttpHistory(HttpClient http, Genesis genesis, URI server) implemen
   @Override
   public CompletableFuture<Optional<List<RawEntry>>> entries(
       WindowRecord window, int firstIndex, int limit) {
-    return new HttpArchive(http, genesis, _ -> List.of(server))
-        .entries(window, firstIndex, limit)
-        .thenApply(page -> page.map(EntryPage::entries));
+    return page(window, firstIndex, limit).thenApply(page -> page.map(EntryPage::entries));
+  }
+
+  @Override
+  public CompletableFuture<Optional<List<Hash>>> path(WindowRecord window, int index) {
+    return page(window, index, 1)
+        .thenApply(page -> page.map(its -> its.proof().fullPath(index, window.used())));
+  }
+
+  private CompletableFuture<Optional<EntryPage>> page(WindowRecord window, int first, int limit) {
+    return new HttpArchive(http, genesis, _ -> List.of(server)).entries(window, first, limit);
   }
 
   private <T> CompletableFuture<Optional<T>> get(String path, Function<Decoder, T> read) {

@@ -35,6 +35,11 @@ public final class Table implements Stored {
     file.append(rows);
   }
 
+  /** The row must be sound. */
+  public void replace(long index, byte[] row) {
+    file.replace(index * rowSpan, row);
+  }
+
   public byte[] get(long index) {
     return get(index, index + 1).getFirst();
   }

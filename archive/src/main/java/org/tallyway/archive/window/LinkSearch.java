@@ -1,5 +1,6 @@
 package org.tallyway.archive.window;
 
+import org.tallyway.archive.pack.BlockSpan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,6 +30,8 @@ final class LinkSearch {
   private int tilesLeft = MOST_TILES;
   private int packedTilesForEach = MOST_TILES;
   private long lastShift;
+  private long endSlot = Long.MAX_VALUE;
+  private long endPosition = Long.MAX_VALUE;
 
   LinkSearch(WindowStore store) {
     this.store = store;
@@ -40,6 +43,13 @@ final class LinkSearch {
     packedTilesForEach = FEW_PACKED_TILES;
   }
 
+  /** Keeps it out of a block that cannot be read, and of all that follows. */
+  LinkSearch before(BlockSpan block) {
+    endSlot = block.firstSlot();
+    endPosition = block.position();
+    return this;
+  }
+
   /** The link to the entry before this one of its account, if this archive shows where that lay. */
   Optional<Long> linkOf(StoredEntry theirs) {
     return bySlot.computeIfAbsent(theirs.leaf().slot(), _ -> find(theirs));
@@ -49,6 +59,7 @@ final class LinkSearch {
     Leaf leaf = theirs.leaf();
     Optional<Long> found =
         Stream.of(theirs.previous(), theirs.previous() + lastShift)
+            .filter(link -> StoredEntry.positionOf(link) < endPosition)
             .filter(link -> store.leadsTo(link, leaf.tag(), leaf.ordinal() - 1))
             .findFirst()
             .or(() -> searchFrom(StoredEntry.positionOf(theirs.previous()), leaf));
@@ -63,12 +74,12 @@ final class LinkSearch {
   private Optional<Long> searchFrom(long position, Leaf next) {
     List<Long> lost = new ArrayList<>();
     boolean seesAll = position < 0;
-    if (seesAll && isFarFromTheFirst(next.slot())) {
+    if (position >= endPosition || (seesAll && isFarFromTheFirst(next.slot()))) {
       return Optional.empty();
     }
     int packedLeft = packedTilesForEach;
     for (Optional<Long> tile = tileNear(Math.max(0, position));
-        tile.isPresent() && tile.get() < next.slot();
+        tile.isPresent() && tile.get() < Math.min(next.slot(), endSlot);
         tile = tiles.after(tile.get())) {
       if (tilesLeft-- <= 0 || (isPacked(tile.get()) && packedLeft-- <= 0)) {
         return Optional.empty();

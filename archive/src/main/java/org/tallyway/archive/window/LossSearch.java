@@ -1,5 +1,6 @@
 package org.tallyway.archive.window;
 
+import org.tallyway.archive.pack.Block;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -47,22 +48,32 @@ public final class LossSearch {
   private final CutChains chains;
   private final WrittenOff.Unsearched due;
   private final LostRuns lost;
-  private final Deque<Tree> trees = new ArrayDeque<>();
+  private final Deque<LostTree> trees = new ArrayDeque<>();
   private final Pieces later;
   private final List<Loss> nodes = new ArrayList<>();
 
   /** With the window from which to look back for each. */
   private final Map<CutChains.Cut, Long> cuts = new LinkedHashMap<>();
 
+  /** Such a loss may lie years back, so that reading all later entries would take days. */
+  private final boolean isInObjects;
+
+  private final int leavesAtFirst;
+  private boolean goesByLeaves;
   private int countsPart;
 
   public LossSearch(WindowStore store, CountsMap counts, CutChains chains) {
     this.store = store;
     this.counts = counts;
     this.chains = chains;
+    leavesAtFirst = store.writtenOff.leavesKnown();
     due = store.writtenOff.unsearched();
+    isInObjects =
+        due.runs().stream()
+            .anyMatch(run -> store.writtenOff.hasBlock(run.first() - run.first() % Block.SLOTS));
+    goesByLeaves = isInObjects;
     lost = new LostRuns(due.runs());
-    due.windows().forEach(window -> trees.add(new Tree(window)));
+    due.windows().forEach(window -> trees.add(new LostTree(store, window)));
     // An entry that comes after the counts have been read follows one that they named.
     later =
         new Pieces(
@@ -73,17 +84,22 @@ public final class LossSearch {
   }
 
   public Step step() {
-    if (!trees.isEmpty()) {
+    if (isInObjects && store.writtenOff.leavesKnown() > leavesAtFirst) {
+      // The next search begins with those leaves, and may be far shorter.
+      return new Step.Found(List.of());
+    } else if (!trees.isEmpty()) {
       if (trees.getLast().window >= store.packed.saved().windows()) {
         return new Step.AwaitsSaves();
       } else if (!trees.getFirst().readMore()) {
-        trees.removeFirst().addLostNodes();
+        LostTree.Proven proven = trees.removeFirst().proven();
+        nodes.addAll(proven.nodes());
+        goesByLeaves &= proven.hasEveryLeaf();
       }
       return new Step.More();
     } else if (countsPart < CountsMap.PARTS) {
-      return cutsInCounts();
+      return goesByLeaves ? cutsInLeaves() : cutsInCounts();
     }
-    Optional<Pieces.Piece> piece = later.next();
+    Optional<Pieces.Piece> piece = goesByLeaves ? Optional.empty() : later.next();
     if (piece.isPresent()) {
       cutsIn(piece.get());
       return new Step.More();
@@ -96,6 +112,19 @@ public final class LossSearch {
     cuts.keySet().stream().flatMap(chains::bridgesBelow).distinct().forEach(lines::add);
     lines.add(new Loss.Searched(due.lines()));
     return new Step.Found(lines);
+  }
+
+  /** The leaves name every account that the loss has cut. */
+  private Step cutsInLeaves() {
+    for (Loss.Slots run : lost.all()) {
+      for (long slot = run.first(); slot < run.end(); slot++) {
+        Leaf.wellFormed(store.writtenOff.leaf(slot).orElseThrow(), slot)
+            .ifPresent(
+                leaf -> noteCut(leaf.tag(), leaf.ordinal(), run.afterLink() + 1, run.window()));
+      }
+    }
+    countsPart = CountsMap.PARTS;
+    return new Step.More();
   }
 
   /** Pages that nobody lends may never come, and no demand about them could be answered anyway. */
@@ -139,59 +168,6 @@ public final class LossSearch {
           new CutChains.Cut(tag, lowest),
           run.map(Loss.Slots::window).orElse(latestWindow),
           Math::max);
-    }
-  }
-
-  /** The tree of a window with lost entries, from its leaves up. */
-  private final class Tree {
-    final long window;
-    private final Pieces pieces;
-    private final List<Hash> leaves = new ArrayList<>();
-
-    Tree(long window) {
-      this.window = window;
-      pieces = new Pieces(store, window, window + 1);
-    }
-
-    boolean readMore() {
-      Optional<Pieces.Piece> next = pieces.next();
-      next.ifPresent(
-          piece -> {
-            leaves.addAll(
-                store.packed.claimedHashes(window, piece.used(), piece.from(), piece.to()));
-            pieces.passed(piece);
-          });
-      return next.isPresent();
-    }
-
-    /**
-     * Only the root shows that they are right, so one missing or false leaf leaves them all out.
-     */
-    void addLostNodes() {
-      List<Loss> above = new ArrayList<>();
-      long first = Windows.firstSlot(window);
-      List<Hash> row = leaves;
-      for (int level = 1; level <= Windows.BITS; level++) {
-        List<Hash> below = row;
-        Hash empty = Windows.voidSubtree(level - 1);
-        row =
-            IntStream.range(0, Math.ceilDiv(below.size(), 2))
-                .mapToObj(
-                    i ->
-                        Merkle.node(
-                            below.get(2 * i),
-                            2 * i + 1 < below.size() ? below.get(2 * i + 1) : empty))
-                .toList();
-        for (int index = 0; level >= Tile.HEIGHT && index < row.size(); index++) {
-          long from = first + ((long) index << level);
-          if (store.writtenOff.hasAnyOf(from, from + (1L << level))) {
-            above.add(new Loss.Node(window, level, index, row.get(index)));
-          }
-        }
-      }
-      if (row.equals(List.of(store.sealed(window).root()))) {
-        nodes.addAll(above);
-      }
     }
   }
 }

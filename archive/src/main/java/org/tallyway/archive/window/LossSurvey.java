@@ -1,5 +1,12 @@
 package org.tallyway.archive.window;
 
+import java.util.TreeMap;
+import org.tallyway.archive.pack.StoredEntry;
+import org.tallyway.archive.pack.NotFetched;
+import java.util.NavigableMap;
+import java.util.stream.IntStream;
+import org.tallyway.archive.pack.BlockSpan;
+import org.tallyway.archive.pack.Block;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,6 +50,7 @@ public final class LossSurvey {
   private final ShownLeaves shown;
   private final long fromWindow;
   private final List<Loss> newest = new ArrayList<>();
+  private final NavigableMap<Long, BlockSpan> lostBlocks = new TreeMap<>();
   private @Nullable Pass pass;
   private int countsPart;
 
@@ -52,6 +60,15 @@ public final class LossSurvey {
     this.shown = shown;
     this.fromWindow = fromWindow;
     store.lastResort.forgetSought();
+  }
+
+  /**
+   * Takes the blocks of objects that nobody has. A step that needs another such block throws {@link
+   * NotFetched} until it is given here.
+   */
+  public void takeLost(List<BlockSpan> blocks) {
+    lostBlocks.clear();
+    blocks.forEach(block -> lostBlocks.put(block.firstSlot(), block));
   }
 
   public Step step() {
@@ -88,13 +105,37 @@ public final class LossSurvey {
         .filter(end -> end > store.packed.added().windows())
         .max(Comparator.naturalOrder())
         .ifPresent(end -> lines.add(new Loss.ObjectEnd(end)));
+    store.packed.badObjects().stream()
+        .flatMap(bad -> bad.writtenOffBlocks().stream())
+        .filter(block -> !earlier.hasAll(block.firstSlot(), block.firstSlot() + block.slots()))
+        .forEach(block -> lostBlocks.put(block.firstSlot(), block));
     shown
         .receipts(
-            slot -> (lost.has(slot) || earlier.has(slot)) && earlier.leaf(slot).isEmpty(),
+            slot -> (lost.has(slot) || isInLostBlock(slot) || earlier.has(slot)) && earlier.leaf(slot).isEmpty(),
             MOST_RECEIPTS)
         .forEach(part -> lines.add(new Loss.Receipt(part)));
+    lostBlocks.keySet().forEach(slot -> lines.add(new Loss.WholeBlock(slot)));
+    lostBlocks.values().forEach(block -> lines.addAll(runsIn(block)));
     lines.addAll(lost.all());
     return lines;
+  }
+
+  /** Those of its slots that an earlier write-off has not taken. */
+  private List<Loss.Slots> runsIn(BlockSpan block) {
+    List<Loss.Slots> runs = new ArrayList<>();
+    long beforeLink = StoredEntry.linkTo(block.endPosition());
+    for (long slot = block.firstSlot(); slot < block.firstSlot() + block.slots(); slot++) {
+      if (!store.writtenOff.has(slot)) {
+        long first =
+            !runs.isEmpty() && runs.getLast().end() == slot ? runs.removeLast().first() : slot;
+        runs.add(new Loss.Slots(first, (int) (slot + 1 - first), block.position(), beforeLink));
+      }
+    }
+    return runs;
+  }
+
+  private boolean isInLostBlock(long slot) {
+    return lostBlocks.containsKey(slot - slot % Block.SLOTS);
   }
 
   /** One reading of the windows. What it lacks is then sought, and another begins. */
@@ -128,7 +169,7 @@ public final class LossSurvey {
       }
       Pieces.Piece piece = next.get();
       long slot = piece.firstSlot();
-      for (StoredLeaf leaf : tiles.readableIn(piece.window(), piece.from(), piece.to())) {
+      for (StoredLeaf leaf : readableIn(piece)) {
         LongStream.range(slot, leaf.slot()).forEach(this::lacks);
         closeBefore(leaf.link());
         lastLink = leaf.link();
@@ -139,8 +180,28 @@ public final class LossSurvey {
       return true;
     }
 
+    private List<StoredLeaf> readableIn(Pieces.Piece piece) {
+      if (lostBlocks.subMap(piece.firstSlot(), piece.endSlot()).isEmpty()) {
+        return tiles.readableIn(piece.window(), piece.from(), piece.to());
+      }
+      List<Integer> starts =
+          IntStream.iterate(piece.from(), from -> from < piece.to(), from -> from + Block.SLOTS)
+              .filter(from -> !isInLostBlock(Windows.firstSlot(piece.window()) + from))
+              .boxed()
+              .toList();
+      return NotFetched.each(
+              starts,
+              from ->
+                  tiles.readableIn(piece.window(), from, Math.min(piece.to(), from + Block.SLOTS)))
+          .stream()
+          .flatMap(List::stream)
+          .toList();
+    }
+
     private void lacks(long slot) {
-      if (store.writtenOff.has(slot)) {
+      if (store.writtenOff.has(slot)
+          || isInLostBlock(slot)
+          || store.writtenOff.hasBlock(slot - slot % Block.SLOTS)) {
         return;
       }
       boolean isPacked = Windows.windowOf(slot) < store.packed.saved().windows();

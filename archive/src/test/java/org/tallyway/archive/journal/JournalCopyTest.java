@@ -263,6 +263,11 @@ class JournalCopyTest {
     }
 
     @Override
+    public CompletableFuture<Optional<List<Hash>>> path(WindowRecord window, int index) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Optional<List<RawEntry>>> entries(
         WindowRecord window, int firstIndex, int limit) {
       throw new UnsupportedOperationException();

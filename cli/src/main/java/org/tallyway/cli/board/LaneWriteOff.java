@@ -96,7 +96,7 @@ final class LaneWriteOff {
   Losses survey(OptionalLong fromWindow, Consumer<String> waiting) throws InterruptedException {
     while (true) {
       Response reply = post(WriteOffRoutes.SURVEY_PATH, out -> writeSurvey(out, fromWindow));
-      if (reply.status() == 409) {
+      if (reply.status() == 409 && Problem.from(reply).reason().equals(WriteOffRoutes.DIFFERING)) {
         survey = newName();
       } else {
         JsonValue json = bodyOf(reply);
@@ -143,9 +143,20 @@ final class LaneWriteOff {
 
   /** Empty if the lane has no leader that answers. It needs no token. */
   Optional<Boolean> isSearching() {
+    return state().map(json -> json.bool("searching"));
+  }
+
+  /** Whether it has found lost entries in an object that are not written off. */
+  boolean hasFoundMore() {
+    return state()
+        .filter(json -> json.has(WriteOffRoutes.MORE_LOST) && json.bool(WriteOffRoutes.MORE_LOST))
+        .isPresent();
+  }
+
+  private Optional<JsonValue> state() {
     return askOnce(node -> Request.get(node, WriteOffRoutes.PATH, GLANCE))
         .filter(reply -> reply.status() == 200)
-        .map(reply -> Json.parse(reply.body()).bool("searching"));
+        .map(reply -> Json.parse(reply.body()));
   }
 
   /** One for each lost entry whose leaf the lane can prove. */

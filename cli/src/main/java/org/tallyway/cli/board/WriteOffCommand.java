@@ -92,7 +92,7 @@ public final class WriteOffCommand extends Subcommand {
       names = "--from-window",
       paramLabel = "W",
       description =
-          "Also read the packed history from this window on, for what an earlier release gave up.")
+          "Also read all packed history from this window on, for losses that no read has met yet.")
   private @Nullable Long fromWindow;
 
   @Mixin private ReasonOption reason = new ReasonOption();
@@ -135,9 +135,23 @@ public final class WriteOffCommand extends Subcommand {
       var searches = new EndedSearches(List.copyOf(lanes.keySet()), true);
       for (Optional<String> why = searches.obstacle(); why.isPresent(); why = searches.obstacle()) {
         say(why.get());
+        requireNoFurtherLoss(lanes.keySet());
         Thread.sleep(LaneWriteOff.PAUSE);
       }
+      requireNoFurtherLoss(lanes.keySet());
       return settle(board, lanes, stretches);
+    }
+  }
+
+  /** The search reads old history that nothing else has read, and cannot pass a loss there. */
+  private static void requireNoFurtherLoss(Collection<LaneWriteOff> lanes) {
+    for (LaneWriteOff lane : lanes) {
+      if (lane.hasFoundMore()) {
+        throw new Failure(
+            Exit.REFUSED,
+            "lane %d has found more lost entries meanwhile".formatted(lane.lane),
+            "Run this again without --confirm, before you post a bond.");
+      }
     }
   }
 

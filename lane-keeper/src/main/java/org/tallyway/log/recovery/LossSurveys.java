@@ -1,5 +1,17 @@
 package org.tallyway.log.recovery;
 
+import org.tallyway.protocol.window.Windows;
+import java.util.TreeSet;
+import org.tallyway.client.log.SlotRun;
+import java.util.Set;
+import org.tallyway.runtime.http.SameRelease;
+import org.tallyway.runtime.rpc.RpcRequest;
+import org.tallyway.archive.pack.ObjectRepair;
+import java.util.Comparator;
+import org.tallyway.log.state.Command;
+import java.util.stream.Collectors;
+import java.util.Collections;
+import org.tallyway.archive.pack.Block;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -29,12 +41,38 @@ final class LossSurveys {
   private static final RpcMethod SURVEY = RpcMethod.of("log.losses", Role.LOG);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Duration PAUSE = Duration.ofMillis(500);
+  private static final Duration LONG_PAUSE = Duration.ofSeconds(5);
+
+  /**
+   * @param packedWindows how many windows the replica has only in objects. Release 0.5.0 neither
+   *     sends nor reads it.
+   */
+  private record Surveyed(List<Loss> lines, boolean watchWasSilent, long packedWindows) {
+    Set<Long> blocks() {
+      return lines.stream()
+          .flatMap(
+              line ->
+                  line instanceof Loss.WholeBlock(long slot) ? Stream.of(slot) : Stream.empty())
+          .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** The runs within those blocks, or the others. */
+    List<Loss.Slots> runs(boolean inBlocks) {
+      Set<Long> blocks = blocks();
+      return lines.stream()
+          .flatMap(line -> line instanceof Loss.Slots run ? Stream.of(run) : Stream.empty())
+          .filter(run -> blocks.contains(run.first() - run.first() % Block.SLOTS) == inBlocks)
+          .toList();
+    }
+  }
 
   private final Lane lane;
+  private final ObjectMending objects;
   private final Helpers helpers;
   private @Nullable Running running;
 
-  LossSurveys(Lane lane, Helpers helpers) {
+  LossSurveys(Lane lane, ObjectMending objects, Helpers helpers) {
+    this.objects = objects;
     this.lane = lane;
     this.helpers = helpers;
   }
@@ -48,13 +86,13 @@ final class LossSurveys {
             request ->
                 own(Decoder.parse(request.body(), WriteOffs.Survey::decode))
                     .ifPresentOrElse(
-                        found -> request.reply(encode(found)),
+                        found -> reply(request, found),
                         () -> request.decline("this replica's survey has not ended")));
   }
 
   CompletableFuture<WriteOffs.Findings> ofAll(WriteOffs.Survey survey) {
-    Optional<Found> own = own(survey);
-    Map<String, CompletableFuture<Optional<Found>>> asked = new TreeMap<>();
+    Optional<Surveyed> own = own(survey);
+    Map<String, CompletableFuture<Optional<Surveyed>>> asked = new TreeMap<>();
     helpers.peers().get().forEach(peer -> asked.put(peer, ask(peer, survey)));
     return CompletableFuture.allOf(asked.values().toArray(CompletableFuture[]::new))
         .thenApply(
@@ -66,7 +104,11 @@ final class LossSurveys {
                       .toList();
               if (own.isEmpty()) {
                 return new WriteOffs.Findings.Waiting(
-                    "Its leader is reading its entries, and seeks what it lacks in every peer and watch. It waits up to 10 minutes for a watch.");
+                    "Its leader is reading its entries, and seeks what it lacks in every store, peer and watch. Each store and peer must answer, and it waits up to 10 minutes for a watch.");
+              }
+              if (!SameRelease.isFinished() && !own.get().blocks().isEmpty()) {
+                return new WriteOffs.Findings.TooEarly(
+                    Windows.windowOf(Collections.min(own.get().blocks())));
               }
               return silent.isEmpty()
                   ? merged(
@@ -80,13 +122,22 @@ final class LossSurveys {
 
   /**
    * A link that any replica knows must be recorded, or the others would use a stand-in for it. An
-   * object ends early only if none of them has packed it already.
+   * object ends early only if none of them has packed it already. A replica calls a block lost only
+   * once it has asked all the others, which may never have tried to read it.
    */
-  private static WriteOffs.Findings merged(Found here, List<Found> elsewhere) {
+  private WriteOffs.Findings merged(Surveyed here, List<Surveyed> elsewhere) {
+    List<Surveyed> all = Stream.concat(Stream.of(here), elsewhere.stream()).toList();
+    List<Long> blocks = all.stream().flatMap(its -> its.blocks().stream()).distinct().toList();
+    long packedByAll = all.stream().mapToLong(Surveyed::packedWindows).min().orElseThrow();
+    if (blocks.stream().anyMatch(slot -> Windows.windowOf(slot) >= packedByAll)) {
+      // A stopped lane applies nothing else, and a replica packs only what it has saved.
+      var _ = lane.submit(new Command.WriteOff(List.of()).toBytes());
+      return new WriteOffs.Findings.Differing();
+    }
     List<Loss> own = here.lines();
-    List<List<Loss>> others = elsewhere.stream().map(Found::lines).toList();
-    if (others.stream()
-        .anyMatch(theirs -> !WriteOffs.runsIn(theirs).equals(WriteOffs.runsIn(own)))) {
+    List<List<Loss>> others = elsewhere.stream().map(Surveyed::lines).toList();
+    List<SlotRun> recent = WriteOffs.runsIn(here.runs(false));
+    if (elsewhere.stream().anyMatch(its -> !WriteOffs.runsIn(its.runs(false)).equals(recent))) {
       return new WriteOffs.Findings.Differing();
     }
     Stream<Loss> links =
@@ -97,23 +148,34 @@ final class LossSurveys {
         own.stream()
             .filter(line -> line instanceof Loss.ObjectEnd)
             .filter(end -> others.stream().allMatch(theirs -> theirs.contains(end)));
-    Stream<Loss> slots = own.stream().filter(line -> line instanceof Loss.Slots);
+    Stream<Loss> slots =
+        Stream.concat(here.runs(false).stream(), all.stream().flatMap(its -> its.runs(true).stream()))
+            .distinct()
+            .sorted(Comparator.comparingLong(Loss.Slots::first))
+            .map(Loss.class::cast);
     return new WriteOffs.Findings.Agreed(
-        Stream.of(links, ends, slots).flatMap(part -> part).toList(),
-        here.watchWasSilent() || elsewhere.stream().anyMatch(Found::watchWasSilent));
+        Stream.of(links, ends, blocks.stream().<Loss>map(Loss.WholeBlock::new), slots).flatMap(part -> part).toList(),
+        all.stream().anyMatch(Surveyed::watchWasSilent));
   }
 
-  private static byte[] encode(Found found) {
-    Wire reply = out -> out.bool(found.watchWasSilent()).put(Loss.all(found.lines()));
-    return reply.toBytes();
+  private static void reply(RpcRequest request, Surveyed found) {
+    Wire known = out -> out.bool(found.watchWasSilent()).put(Loss.all(found.lines()));
+    if (SameRelease.isFinished()) {
+      Wire reply = out -> out.put(known).number(found.packedWindows());
+      request.reply(reply.toBytes());
+    } else if (found.blocks().isEmpty()) {
+      request.reply(known.toBytes());
+    } else {
+      request.decline("entries of an object are lost, and the upgrade is not finished");
+    }
   }
 
-  private static Found decode(Decoder in) {
+  private static Surveyed decode(Decoder in) {
     boolean watchWasSilent = in.bool();
-    return new Found(Loss.decodeAll(in), watchWasSilent);
+    return new Surveyed(Loss.decodeAll(in), watchWasSilent, in.remaining() > 0 ? in.number() : 0);
   }
 
-  private CompletableFuture<Optional<Found>> ask(String name, WriteOffs.Survey survey) {
+  private CompletableFuture<Optional<Surveyed>> ask(String name, WriteOffs.Survey survey) {
     var answer = new CompletableFuture<RpcResult>();
     RpcPeer peer = helpers.rpc().connect(name, helpers.loop());
     peer.call(SURVEY, survey.toBytes(), TIMEOUT, answer::complete);
@@ -126,14 +188,14 @@ final class LossSurveys {
         });
   }
 
-  private Optional<Found> own(WriteOffs.Survey survey) {
+  private Optional<Surveyed> own(WriteOffs.Survey survey) {
     Optional<LaneStore> store = lane.machine().map(LaneMachine::store);
     if (store.isEmpty()) {
       return Optional.empty();
     }
     if (running == null || !running.survey.equals(survey) || !running.store.equals(store.get())) {
       running = new Running(survey, store.get());
-      running.step();
+      running.lookAtObjects();
     }
     return running.found;
   }
@@ -141,8 +203,9 @@ final class LossSurveys {
   private final class Running {
     final WriteOffs.Survey survey;
     final LaneStore store;
-    Optional<Found> found = Optional.empty();
+    Optional<Surveyed> found = Optional.empty();
     private final LossSurvey steps;
+    private boolean watchWasSilent;
 
     Running(WriteOffs.Survey survey, LaneStore store) {
       this.survey = survey;
@@ -150,19 +213,52 @@ final class LossSurveys {
       steps = store.archive().surveyLosses(survey.fromWindow());
     }
 
-    void step() {
-      if (equals(running) && lane.machine().filter(its -> its.store().equals(store)).isPresent()) {
-        var _ = helpers.read(store, steps::step).thenAccept(this::stepped);
-      } else if (equals(running)) {
-        running = null;
+    void lookAtObjects() {
+      if (goesOn()) {
+        var _ = objects.tryAll(store).thenAccept(this::looked);
       }
     }
 
-    private void stepped(Optional<LossSurvey.Step> step) {
-      switch (step.orElseGet(LossSurvey.Step.Seeking::new)) {
+    private void looked(List<ObjectRepair.Result> results) {
+      if (results.stream().anyMatch(ObjectRepair.Result::mayBeElsewhere)) {
+        helpers.loop().schedule(LONG_PAUSE, this::lookAtObjects);
+      } else {
+        watchWasSilent = results.stream().anyMatch(ObjectRepair.Result::watchWasSilent);
+        steps.takeLost(results.stream().flatMap(result -> result.lacking().stream()).toList());
+        step();
+      }
+    }
+
+    private void step() {
+      if (goesOn()) {
+        // A read that fails in an object has named that object.
+        var _ =
+            helpers
+                .read(store, steps::step)
+                .thenAccept(
+                    step ->
+                        step.ifPresentOrElse(
+                            this::stepped,
+                            () -> helpers.loop().schedule(PAUSE, this::lookAtObjects)));
+      }
+    }
+
+    private boolean goesOn() {
+      if (equals(running) && lane.machine().filter(its -> its.store().equals(store)).isEmpty()) {
+        running = null;
+      }
+      return equals(running);
+    }
+
+    private void stepped(LossSurvey.Step step) {
+      switch (step) {
         case LossSurvey.Step.More _ -> step();
         case LossSurvey.Step.Seeking _ -> helpers.loop().schedule(PAUSE, this::step);
-        case Found ended -> found = Optional.of(ended);
+        case Found(List<Loss> lines, boolean silent) ->
+            found =
+                Optional.of(
+                    new Surveyed(
+                        lines, silent || watchWasSilent, store.archive().packed().saved().windows()));
       }
     }
   }

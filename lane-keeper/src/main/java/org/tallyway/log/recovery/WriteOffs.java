@@ -1,5 +1,6 @@
 package org.tallyway.log.recovery;
 
+import java.util.ArrayList;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -55,6 +56,9 @@ public final class WriteOffs {
     /** Some files changed meanwhile, so it takes a new survey. */
     record Differing() implements Findings {}
 
+    /** Entries of an object are lost, which release 0.5.0 could not read in the record. */
+    record TooEarly(long window) implements Findings {}
+
     /** See {@link org.tallyway.archive.window.LossSurvey.Step.Found}. */
     record Agreed(List<Loss> lines, boolean watchWasSilent) implements Findings {}
   }
@@ -64,23 +68,34 @@ public final class WriteOffs {
 
   private final Lane lane;
   private final Helpers helpers;
+  private final ObjectMending objects;
   private final LossSurveys surveys;
   private boolean searching;
 
   WriteOffs(Lane lane, Helpers helpers) {
     this.lane = lane;
     this.helpers = helpers;
-    surveys = new LossSurveys(lane, helpers);
+    objects = new ObjectMending(lane, helpers, this::recordIfLeading);
+    surveys = new LossSurveys(lane, objects, helpers);
   }
 
   public static List<SlotRun> runsIn(List<? extends Loss> lines) {
-    return lines.stream()
-        .flatMap(line -> line instanceof Loss.Slots run ? Stream.of(run) : Stream.empty())
-        .map(run -> new SlotRun(run.first(), run.count()))
-        .toList();
+    List<SlotRun> runs = new ArrayList<>();
+    for (Loss line : lines) {
+      if (line instanceof Loss.Slots run) {
+        boolean goesOn =
+            !runs.isEmpty()
+                && runs.getLast().window() == run.window()
+                && runs.getLast().firstSlot() + runs.getLast().count() == run.first();
+        long first = goesOn ? runs.removeLast().firstSlot() : run.first();
+        runs.add(new SlotRun(first, Math.toIntExact(run.end() - first)));
+      }
+    }
+    return runs;
   }
 
   void start() {
+    objects.start();
     surveys.start();
     helpers.loop().every(PERIOD, this::review);
   }
@@ -126,6 +141,11 @@ public final class WriteOffs {
         .toList();
   }
 
+  /** Whether entries of an object are known to be lost, and are not written off. */
+  public boolean hasFoundMore(WrittenOff record) {
+    return objects.lacksBlocks(record);
+  }
+
   /** Begins the survey on each replica that has not begun it. */
   public CompletableFuture<Findings> survey(Survey survey) {
     return surveys.ofAll(survey);
@@ -160,6 +180,12 @@ public final class WriteOffs {
         ? completedFuture(true)
         : lane.submitInOrder(
             Lots.of(lines).stream().map(lot -> new Command.WriteOff(lot).toBytes()).toList());
+  }
+
+  private void recordIfLeading(List<Loss> lines) {
+    if (store().isPresent()) {
+      var _ = submit(lines);
+    }
   }
 
   private Optional<LaneStore> store() {

@@ -30,6 +30,7 @@ public record WriteOffRoutes(int lane, WriteOffs writeOffs, Acts acts) {
   public static final String SURVEY_PATH = PATH + "/survey";
   public static final String RECEIPTS_PATH = PATH + "/receipts";
   public static final String DIFFERING = "replicas_differ";
+  public static final String MORE_LOST = "more_lost";
   public static final String WATCH_SILENT = "watch_silent";
   public static final String WITHOUT_SILENT_WATCHES = "without_silent_watches";
   public static final int MAX_RECEIPTS = 1000;
@@ -59,6 +60,8 @@ public record WriteOffRoutes(int lane, WriteOffs writeOffs, Acts acts) {
             out -> {
               out.writeNumberField("lane", lane);
               out.writeBooleanField("searching", record.isSearching());
+              out.writeBooleanField(MORE_LOST, writeOffs.hasFoundMore(record));
+              Json.writeList(out, "written_off", WriteOffs.runsIn(record.runs()), SlotRun::write);
             }));
   }
 
@@ -79,6 +82,12 @@ public record WriteOffRoutes(int lane, WriteOffs writeOffs, Acts acts) {
       case WriteOffs.Findings.Differing _ ->
           throw new Problem(
               409, DIFFERING, "The replicas have not lost the same entries. Begin another survey.");
+      case WriteOffs.Findings.TooEarly(long window) ->
+          throw new Problem(
+              409,
+              "outdated",
+              "Entries of window %d are lost in an object. They can be written off only after `tallyway upgrade finish`."
+                  .formatted(window));
       case WriteOffs.Findings.Agreed(List<Loss> lines, boolean watchWasSilent) ->
           out -> {
             out.writeBooleanField(WATCH_SILENT, watchWasSilent);

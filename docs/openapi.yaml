@@ -2850,6 +2850,7 @@ components:
         sealed_windows: {$ref: "#/components/schemas/Count", description: "Sealed on the board."}
         mirrored_windows: {$ref: "#/components/schemas/Count", description: "Copied, rebuilt and synced, whether or not they passed."}
         lacks_entries: {type: boolean, description: "It has gone past entries that nobody gave it, or cannot read old history from its own disk or stores."}
+        lacks_objects: {type: boolean, description: "It cannot read old history from its own disk or stores."}
         counts_from: {$ref: "#/components/schemas/Count", description: "It cannot answer a demand that names the seal of an earlier window."}
         counts_differ: {type: boolean, description: "Its newest counts are not the sealed ones, so it cannot answer a demand for a count."}
         hears_board: {type: boolean}

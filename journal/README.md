@@ -220,6 +220,7 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [turns-of-early-payouts](turns-of-early-payouts.md) | A payout that names a free id is listed in that id's founding lane, and reserves first. |
 | [what-a-statement-says-is-held](what-a-statement-says-is-held.md) | A statement gives what is held as an upper bound, and there is no `moved` entry. |
 | [witnesses-keep-the-orders](witnesses-keep-the-orders.md) | The watches keep the results of a shard's orders, and a rollback replays them or fails closed. |
+| [lost-objects](lost-objects.md) | A bad object is put together block by block, and what is left is written off. |
 | [writing-off-an-entry](writing-off-an-entry.md) | One replicated record of a loss, and a person's word for what the log cannot know. |
 | [an-excluded-window-costs-its-bond](an-excluded-window-costs-its-bond.md) | How a watch ends a case, concessions, and the simulator's cheats. |
 | [no-grace-for-a-new-lane](no-grace-for-a-new-lane.md) | Level 6, and why a new board starts there. |

@@ -27,7 +27,7 @@ The rule was written first, and run against the board's real rules in `SpareRule
 | [Older demands have ended](a-new-bond-waits.md) | a demand that nobody can answer, which moves to the new bond |
 
 `bond post` does not wait for a vouch, since after a loss none comes without a person. That is just why the spare does.
-The payment side's pins are not public, so the command believes any two watches of the trust file, or the only one that answers.
+The payment side's pins are not public, so the command believes any two watches of the trust file. It once took [the only one that answered](bugs/spare-believes-a-lone-watch.md).
 
 The model's first version passed with three conditions left out. Its watch repeated a demand and never reported the miss, so no demand ever cost a bond. The rows above are what showed that.
 

@@ -111,6 +111,6 @@ Each of the first four was seen in a test before its fix.
   Only a person's write-off may start this, since the replica that is given up may hold the only copy of the entries.
 
   A better search is no way out. Knowing the least length of an entry might find three links in a small loss, and so pass the marked test, but a sum of 32 bits cannot give forty.
-- A person who resumes a release or claw-back of a lost decision passes over the check of its amount, and the listing says so.
+- Entries that are lost in an object have [an entry of their own](lost-objects.md).
 
 **Tests.** `BesideALostEntryTest`, `CountsRepairTest`, `OneBondTest`, `LostRelativeTest`, `LostHashTest`, `GivingUpTest`, `WriteOffTest` and `WriteOffGuardsTest`.

@@ -204,6 +204,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [footnote-mark-is-paid-as-a-digit](footnote-mark-is-paid-as-a-digit.md) | A table paid `125¹` as 1,251.00 |
 | [forced-lane-never-issues-again](forced-lane-never-issues-again.md) | A lane that was forced back to before a change of windows never issued again |
 | [foreign-certificate-halts-log](foreign-certificate-halts-log.md) | Another party's certificate halted the log through its peer port |
+| [forfeit-takes-the-new-bond](forfeit-takes-the-new-bond.md) | The demand of `write-off --forfeit` could take a new bond |
 | [forgotten-overruling-passes-to-next-gateway](forgotten-overruling-passes-to-next-gateway.md) | An overruling freed a forgotten transfer that lay in another gateway's `outbox` |
 | [forgotten-transfer-freed-elsewhere](forgotten-transfer-freed-elsewhere.md) | A forgotten transfer could be freed while its file lay in an `outbox` |
 | [forgotten-transfer-sent-after-ruling](forgotten-transfer-sent-after-ruling.md) | A transfer that a rollback had forgotten was freed, and left twice |
@@ -292,6 +293,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [locked-bucket-took-no-upload](locked-bucket-took-no-upload.md) | A bucket with Object Lock would take no upload |
 | [log-memory-never-shown-to-level-off](log-memory-never-shown-to-level-off.md) | The log's resident memory had not been shown to level off |
 | [log-node-needs-the-first-signing-key](log-node-needs-the-first-signing-key.md) | A log node could not start without the first signing key |
+| [log-stops-with-no-watch-left](log-stops-with-no-watch-left.md) | The last log node stopped though no watch could answer demands |
 | [logged-id-was-called-invalid](logged-id-was-called-invalid.md) | The repeat of a logged decision was called invalid |
 | [lone-ledger-halts-at-start](lone-ledger-halts-at-start.md) | A shard of one replica could halt as it started |
 | [lone-payer-fault-cannot-be-freed](lone-payer-fault-cannot-be-freed.md) | A file's only transfer could not be freed after a fault of the payer |
@@ -313,6 +315,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [lost-entry-stops-the-lane-for-good](lost-entry-stops-the-lane-for-good.md) | One lost entry stopped a lane's payments for good |
 | [lost-entry-takes-a-second-bond](lost-entry-takes-a-second-bond.md) | One lost entry takes a second bond when its worker demands it |
 | [lost-hash-strands-its-list](lost-hash-strands-its-list.md) | An entry that was given up with its hash stranded 255 sound payouts |
+| [lost-hold-is-released-twice](lost-hold-is-released-twice.md) | A lost hold was released twice |
 | [lost-outcomes-leave-no-next-step](lost-outcomes-leave-no-next-step.md) | A connection lost while outcomes loaded left no next step |
 | [lost-priority](lost-priority.md) | On three lanes or more, a whole file was treated as cash-outs |
 | [lost-slot-takes-every-bond](lost-slot-takes-every-bond.md) | One lost slot could take every later bond |
@@ -399,6 +402,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [own-payout-resumed-over-its-limit](own-payout-resumed-over-its-limit.md) | A caller could resume its own payout over a limit |
 | [pack-brings-back-old-account-form](pack-brings-back-old-account-form.md) | A routine pack took an account form back to an earlier one |
 | [pack-refuses-new-seat](pack-refuses-new-seat.md) | `init pack` refused a node that `init seat` had made |
+| [packed-loss-takes-a-bond-for-each-entry](packed-loss-takes-a-bond-for-each-entry.md) | Entries that were lost in an object could not be written off |
 | [padded-quoted-id-paid-twice](padded-quoted-id-paid-twice.md) | A paid table with quoted ids was paid again once it was indented |
 | [page-ignores-the-other-watch](page-ignores-the-other-watch.md) | The worker's page failed with its watch, though another was up |
 | [page-refuses-saved-conviction](page-refuses-saved-conviction.md) | The page called a saved conviction false |
@@ -420,6 +424,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [passing-refusals-spared-a-blocked-payee](passing-refusals-spared-a-blocked-payee.md) | A blocked payee was never rejected while other wages were refused once and then paid |
 | [pasted-line-passes-unchecked](pasted-line-passes-unchecked.md) | `statement --reference` passed lines that it had not checked |
 | [pasted-line-ticked-with-leftovers](pasted-line-ticked-with-leftovers.md) | Wrong bank lines still passed, and most got the page's tick |
+| [pause-fails-for-ever-after-a-write-off](pause-fails-for-ever-after-a-write-off.md) | `pause` failed for ever after a write-off |
 | [pause-leaves-added-lane-running](pause-leaves-added-lane-running.md) | An added lane went on paying after a `pause` that had succeeded |
 | [pause-misses-added-lane](pause-misses-added-lane.md) | `pause` said that all was sealed while an added lane went on |
 | [pause-trusts-a-dead-watch-process](pause-trusts-a-dead-watch-process.md) | `pause` trusted the last report of a watch process that was dead |
@@ -603,6 +608,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [snapshot-of-running-lane-signs-twice](snapshot-of-running-lane-signs-twice.md) | A snapshot of a running lane signed slots twice |
 | [sound-entry-behind-a-lost-one](sound-entry-behind-a-lost-one.md) | One lost entry made its account's older entries cost a bond each |
 | [sound-ref-listed-as-awaiting](sound-ref-listed-as-awaiting.md) | A hold whose `ref` was paid was listed as `awaiting_ref` |
+| [spare-believes-a-lone-watch](spare-believes-a-lone-watch.md) | The spare bond went on the word of one watch |
 | [spelt-out-sign-gets-tick](spelt-out-sign-gets-tick.md) | A pasted bank line with its sign in words got a tick |
 | [split-unit-was-an-amount](split-unit-was-an-amount.md) | `125⁺` and `E125UR` were read as amounts |
 | [squatter-blocks-all-growth](squatter-blocks-all-growth.md) | After a replacement at a squatted address, nobody could merge or add a node |
@@ -703,12 +709,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [watch-took-silence-for-loss](watch-took-silence-for-loss.md) | A watch gave up sound entries while the log was down |
 | [watch-write-waits-behind-the-public](watch-write-waits-behind-the-public.md) | A watch's write to the board waited among the public's, once it was relayed |
 | [watches-drop-their-search](watches-drop-their-search.md) | The watches gave up searching a false root |
+| [watches-refill-nothing-after-a-write-off](watches-refill-nothing-after-a-write-off.md) | After a write-off, no watch could refill an object |
 | [watches-starved-behind-a-lost-bond](watches-starved-behind-a-lost-bond.md) | An operator that had lost a bond could starve the watches under the next |
 | [whole-statement-called-incomplete](whole-statement-called-incomplete.md) | Whole statements were called incomplete |
 | [windows-1252-return-matched-as-paid](windows-1252-return-matched-as-paid.md) | A return in a Windows-1252 statement was matched as paid |
 | [withheld-entry-beyond-32-reads-clean](withheld-entry-beyond-32-reads-clean.md) | A withheld window concerned only its first 32 workers |
 | [woken-leader-grants-after-rollback](woken-leader-grants-after-rollback.md) | A frozen leader woke among replicas on old disks, and granted at once |
 | [worker-and-date-ids-refused-as-paid](worker-and-date-ids-refused-as-paid.md) | Daily ids of a worker's number and the date were refused as paid |
+| [written-off-payout-reads-no-leader](written-off-payout-reads-no-leader.md) | A repeat of a written-off payout read `no_leader` for ever |
 | [wrong-bank-line-gets-tick](wrong-bank-line-gets-tick.md) | A bank line of the wrong direction or currency got a tick |
 | [wrong-clock-misdates-bank-file](wrong-clock-misdates-bank-file.md) | A gateway with a wrong clock asked a file bank to pay on another day |
 | [wrong-clock-misreads-retry-after](wrong-clock-misreads-retry-after.md) | A gateway with a wrong clock misread a `Retry-After` date |

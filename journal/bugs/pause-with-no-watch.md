@@ -6,6 +6,6 @@
 
 **Fix.** It exits 3 unless, for each lane, a watch in the trust file holds every sealed window. The log stays paused either way.
 
-**What remains.** A watch can stop afterwards, and SIGTERM still stops the last log node.
+A watch can stop afterwards, so [the last log node checks again](log-stops-with-no-watch-left.md).
 
 **Test.** `LocalClusterTest.aPauseSaysThatTheLogMayStopOnlyWhileAWatchCanAnswerDemands`.

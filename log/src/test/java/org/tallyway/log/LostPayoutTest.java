@@ -58,7 +58,10 @@ class LostPayoutTest {
     assertThat(engine.events()).map(PayoutEvent::id).containsSubsequence("beside", "", "later");
     assertThat(rig.decide(Rig.decision("beside", 2, 100)))
         .isInstanceOf(DecisionResult.Issued.class);
-    assertThat(rig.decide(Rig.decision("lost", 1, 100))).isInstanceOf(DecisionResult.Retry.class);
+    assertThat(rig.decide(Rig.decision("lost", 1, 100)))
+        .isInstanceOfSatisfying(
+            DecisionResult.Refused.class,
+            last -> assertThat(last.reason()).isEqualTo(DecisionResult.Refusal.ID_CONFLICT));
     Response cancelled =
         new RigHttp(rig)
             .call(

@@ -1,5 +1,7 @@
 package org.tallyway.log;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallyway.log.RefRig.decision;
 
@@ -186,6 +188,36 @@ class LostRelativeTest {
     loseTheFirst("wage");
 
     assertThat(log.pay(reissue("twice"))).isEqualTo("already_replaced");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostHoldIsReleasedOnceThoughAPersonResumesTwoReleases(boolean together) {
+    payAndLoseTheFirst(decision("lost", Kind.HOLD, 100, "wage"), WAGE);
+    List<String> ids = List.of("freed", "twice");
+    ids.forEach(id -> log.pay(id, Kind.RELEASE, 100, "lost"));
+    for (String id : ids) {
+      log.rig.run(2.0 * PayoutRules.USUAL_FIRST_TRY.toSeconds());
+      log.rig.clock.await(log.engine().lookUps().resume(together ? ids : List.of(id)));
+      log.rig.run(5);
+    }
+    assertThat(ids).map(log::outcome).containsExactlyInAnyOrder("paid", "cancelled");
+  }
+
+  @Test
+  void theReservationsOfALostHoldStillSayWhatIsLeftOfIt() {
+    payAndLoseTheFirst(
+        decision("lost", Kind.HOLD, 100, "wage"), WAGE, decision("first", Kind.RELEASE, 30, "lost"));
+    assertIsPaidOnlyOnceResumed(decision("second", Kind.RELEASE, 50, "lost"));
+    log.pay("over", Kind.RELEASE, 21, "lost");
+    log.rig.run(2.0 * PayoutRules.USUAL_FIRST_TRY.toSeconds());
+    log.resume("over");
+    log.rig.run(5);
+    assertThat(log.outcome("over")).isEqualTo("cancelled");
+
+    log.giveBack("second");
+    log.rig.run(5);
+    assertIsPaidOnlyOnceResumed(decision("rest", Kind.RELEASE, 70, "lost"));
   }
 
   private static Decision reissue(String id) {

@@ -282,7 +282,7 @@ final class StandInBoard {
             0,
             standing,
             bondNumber,
-            0,
+            standing == Standing.SUSPENDED ? 0 : 1,
             Hash.ZERO,
             keys,
             states,

@@ -31,6 +31,33 @@ class StoppingTest {
   }
 
   @Test
+  void onlyTheLastReplicasToStopAreNeededForDemandsAndOnlyWhileTheBoardRuns() {
+    rig.decide(decision("a"));
+    rig.pause();
+    for (RigNode node : rig.nodes) {
+      rig.clock.await(node.core.awaitLeave());
+      rig.run(1);
+      assertThat(isNeeded(node)).isEqualTo(node.equals(rig.nodes.getLast()));
+    }
+    rig.node(0).crash();
+    rig.node(0).restart();
+    rig.node(0).lead();
+    rig.run(1);
+    assertThat(isNeeded(rig.node(2))).as("once a replica is back").isFalse();
+
+    rig.clock.await(rig.node(0).core.awaitLeave());
+    rig.run(1);
+    assertThat(isNeeded(rig.node(2))).isTrue();
+    rig.nodes.forEach(node -> node.reachesBoard = false);
+    rig.run(2);
+    assertThat(isNeeded(rig.node(2))).as("without a board").isFalse();
+  }
+
+  private static boolean isNeeded(RigNode node) {
+    return node.core.safeStop().statusIfLastToAnswer(Duration.ofSeconds(1)).isPresent();
+  }
+
+  @Test
   void aNodeThatIsNotYetAMemberStopsWithoutHoldingTheLaneUp() {
     CompletableFuture<Boolean> leave = rig.node(0).startOutsider().core.awaitLeave();
     rig.run(1.5);

@@ -1,5 +1,7 @@
 package org.tallyway.log;
 
+import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.client.log.DecisionResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -109,6 +111,22 @@ class WriteOffTest {
 
     assertThat(writeOff.provenReceipts())
         .containsExactly(Receipt.withoutPrivatePart(lost.receipt()));
+  }
+
+  @Test
+  void aRepeatGetsItsOutcomeAndItsReceiptOnceItsLeafIsKnownAndPaysNothing() {
+    RigWriteOff.of(rig, lost.receipt());
+    int presented = rig.gateway.presented;
+    assertThat(engine.pay(Rig.decision("lost", 1, 100)))
+        .isInstanceOfSatisfying(
+            PayoutResult.Logged.class,
+            again -> {
+              assertThat(again.isPaid()).isTrue();
+              assertThat(again.issued().receipt()).isEqualTo(lost.receipt());
+            });
+    assertThat(rig.gateway.presented).isEqualTo(presented);
+    assertThat(rig.decide(Rig.decision("lost", 1, 100))).isInstanceOf(DecisionResult.Issued.class);
+    assertThat(rig.decide(Rig.decision("lost", 1, 101))).isInstanceOf(DecisionResult.Refused.class);
   }
 
   private static Archive archiveOf(RigNode node) {

@@ -391,7 +391,7 @@ public final class NodeContext implements AutoCloseable {
    * Makes a planned stop wait until the node's going would break no promise, even if the node has
    * not finished starting.
    *
-   * @param leave blocks for a bounded time, and is false if that ran out; it may be called again
+   * @param leave blocks, and is false if its patience ran out; it may be called again
    */
   public void requireLeave(BooleanSupplier leave) {
     this.leave = leave;

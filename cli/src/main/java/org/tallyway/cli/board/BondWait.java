@@ -24,8 +24,10 @@ final class BondWait {
   /** In order. The demands come last, since an earlier condition may cause some to be filed. */
   static List<Condition> ofAnyBond(BoardSession board, Target target, long lastBond)
       throws InterruptedException {
+    EndedSearches searches = EndedSearches.of(board, target, lastBond);
     return List.of(
-        EndedSearches.of(board, target, lastBond),
+        searches,
+        new OwedStretch(board, searches.lanes(), lastBond),
         new OlderDemands(board.api(), board.genesis().timing(), () -> board.funds().status()));
   }
 

@@ -1,5 +1,6 @@
 package org.tallyway.cli.board;
 
+import org.tallyway.client.log.LogAdmin;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.net.URI;
@@ -151,6 +152,11 @@ final class LaneWriteOff {
     return state()
         .filter(json -> json.has(WriteOffRoutes.MORE_LOST) && json.bool(WriteOffRoutes.MORE_LOST))
         .isPresent();
+  }
+
+  /** None if the lane has no leader that answers. */
+  List<SlotRun> writtenOff() {
+    return LogAdmin.writtenOff(http, nodes);
   }
 
   private Optional<JsonValue> state() {

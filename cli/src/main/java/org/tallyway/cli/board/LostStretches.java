@@ -52,6 +52,10 @@ final class LostStretches {
     }
   }
 
+  boolean isEmpty() {
+    return lost.isEmpty();
+  }
+
   WindowRecord seal(int lane, long window) throws InterruptedException {
     var place = new Place(lane, window);
     if (!seals.containsKey(place)) {

@@ -34,6 +34,11 @@ record PublicView(BoardSession board) implements SpareRule.View {
     return board.convictionsFrom(first);
   }
 
+  @Override
+  public int watches() {
+    return (int) board.trust().nodes(Role.WATCH).stream().map(Node::publicKey).distinct().count();
+  }
+
   /** The processes of one watch share its key, and count once. */
   @Override
   public List<List<Vouch>> vouches() {

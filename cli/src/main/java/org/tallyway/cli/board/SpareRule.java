@@ -15,7 +15,7 @@ import org.tallyway.protocol.window.Vouch;
  * has harmed nothing. See journal/a-spare-bond-order.md.
  */
 record SpareRule(SpareOrder spare, View view) {
-  /** So one watch that lies cannot spend the spare, unless no other answers. */
+  /** So one watch that lies cannot spend the spare, even while the others are down. */
   private static final int WATCHES_TO_BELIEVE = 2;
 
   /** What the rule looks at. Each call may block. */
@@ -23,6 +23,9 @@ record SpareRule(SpareOrder spare, View view) {
     Status status() throws InterruptedException;
 
     List<Conviction> convictionsFrom(long first) throws InterruptedException;
+
+    /** How many watches the trust file lists. */
+    int watches();
 
     /** The checked vouches of each watch that answers. */
     List<List<Vouch>> vouches();
@@ -69,7 +72,7 @@ record SpareRule(SpareOrder spare, View view) {
   private Optional<String> unvouchedLane() throws InterruptedException {
     Status status = view.status();
     List<List<Vouch>> watches = view.vouches();
-    int needed = Math.clamp(watches.size(), 1, WATCHES_TO_BELIEVE);
+    int needed = Math.clamp(view.watches(), 1, WATCHES_TO_BELIEVE);
     for (int number = 0; number < status.lanes().size(); number++) {
       int lane = number;
       long sealed = status.lane(lane).sealedWindows();

@@ -109,6 +109,7 @@ public final class WriteOffCommand extends Subcommand {
     try (var board = new BoardSession(target)) {
       Map<LaneWriteOff, LaneWriteOff.Losses> lanes = new LinkedHashMap<>();
       var stretches = new LostStretches(board);
+      long bondAtFirst = board.funds().status().bondNumber();
       for (LaneWriteOff lane : LaneWriteOff.ofEachLane(board, target)) {
         LaneWriteOff.Losses losses =
             lane.survey(from, why -> say("Lane " + lane.lane + ": " + why));
@@ -139,6 +140,8 @@ public final class WriteOffCommand extends Subcommand {
         Thread.sleep(LaneWriteOff.PAUSE);
       }
       requireNoFurtherLoss(lanes.keySet());
+      // A person's word is for the bond that they saw.
+      forfeit &= board.funds().status().bondNumber() == bondAtFirst;
       return settle(board, lanes, stretches);
     }
   }
@@ -338,7 +341,7 @@ public final class WriteOffCommand extends Subcommand {
     }
     if (result.bondsOwed() > 0 && !bondStands && paid.isOwedOne(funds.bondNumber())) {
       text.append(
-          "%nStretches that no bond has paid for: %d. The bond that is lost can still pay for one. Run this again with --forfeit, and post no bond until it has ended."
+          "%nStretches that no bond has paid for: %d. The bond that is lost can still pay for one. Run this again with --forfeit. `tallyway bond post` waits for that."
               .formatted(result.bondsOwed()));
     } else if (result.bondsOwed() > 0) {
       text.append(

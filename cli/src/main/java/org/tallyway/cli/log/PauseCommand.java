@@ -1,5 +1,9 @@
 package org.tallyway.cli.log;
 
+import java.net.URI;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.config.Node;
+import org.tallyway.client.watch.WatchCover;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +65,7 @@ public final class PauseCommand extends OrderCommand {
           Exit.UNKNOWN,
           "the log is paused and sealed, but no watch in the trust file was seen to reach the board and to hold all the entries and past counts of lanes "
               + unwatched.keySet(),
-          "Leave the log running, or a demand could cost the bond. Start a watch of this release, and pause again. One that was upgraded after the log lacks past counts for 24 demand deadlines. One that has given entries up must copy its lane afresh. If the newest seal has false counts, the lane must first seal true ones.");
+          "Leave the log running, or a demand could cost the bond. Start a watch of this release, and pause again. One that was upgraded after the log lacks past counts for 24 demand deadlines. One that lacks entries which are not written off must copy its lane afresh, and one that lacks a leaf needs its receipt from `tallyway write-off`. If the newest seal has false counts, the lane must first seal true ones.");
     }
     if (!state.copied()) {
       throw new Failure(
@@ -77,26 +81,22 @@ public final class PauseCommand extends OrderCommand {
     try (var network = new Network(() -> trust)) {
       BoardApi board = BoardClient.overHttp(trust, network.loop(), network.http());
       var cover = new WatchCover(board, board.status(0, false).join().status());
+      List<WatchCover.Need> left =
+          lanes.values().stream().map(lane -> needOf(lane, trust, network.http())).toList();
       while (true) {
-        List<CompletableFuture<List<JsonValue>>> asked =
-            trust.nodes(Role.WATCH).stream()
-                .map(watch -> HttpWatch.ofOwnLanes(network.http(), watch.url()).audit(0))
-                .map(
-                    report ->
-                        report
-                            .thenApply(its -> its.get("lanes").list())
-                            .exceptionally(_ -> List.of()))
-                .toList();
-        for (CompletableFuture<List<JsonValue>> held : asked) {
-          lanes
-              .values()
-              .removeIf(lane -> held.join().stream().anyMatch(its -> cover.isWhole(lane, its)));
-        }
+        left = cover.uncovered(left, trust, network.http());
+        lanes.keySet().retainAll(left.stream().map(WatchCover.Need::lane).toList());
         if (lanes.isEmpty() || System.nanoTime() - watchesDueAtNanos >= 0) {
           return;
         }
         Thread.sleep(RETRY);
       }
     }
+  }
+
+  private static WatchCover.Need needOf(LaneState lane, Trust trust, HttpClient http) {
+    List<URI> replicas = trust.group(Role.LOG, lane.lane()).stream().map(Node::url).toList();
+    return new WatchCover.Need(
+        lane.lane(), lane.countsFrom(), () -> LogAdmin.writtenOff(http, replicas));
   }
 }

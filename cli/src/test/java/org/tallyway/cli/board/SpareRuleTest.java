@@ -43,6 +43,8 @@ class SpareRuleTest {
     LOST_WINDOW,
     /** The same, and one of the two watches vouches all the same. */
     LYING_WATCH,
+    /** The same, and the honest watch is down. */
+    LONE_LYING_WATCH,
     /** The watches that hold a window vouch and vanish. Its demand is open before the forfeit. */
     OLD_DEMAND,
     /** The lane reaches the board only in odd moments for a while longer. */
@@ -75,7 +77,7 @@ class SpareRuleTest {
 
   /** The board itself refuses a bond beside an open window, so that condition has no row. */
   @ParameterizedTest
-  @CsvSource({"0, STOLEN_KEY", "2, STARVED", "3, LOST_WINDOW", "3, LYING_WATCH", "4, OLD_DEMAND"})
+  @CsvSource({"0, STOLEN_KEY", "2, STARVED", "3, LOST_WINDOW", "3, LYING_WATCH", "3, LONE_LYING_WATCH", "4, OLD_DEMAND"})
   void eachConditionSavesABond(int leftOut, Harm harm) throws InterruptedException {
     var without = new ArrayList<Long>();
     for (int seed = 1; seed <= 5; seed++) {
@@ -186,7 +188,7 @@ class SpareRuleTest {
     }
 
     private boolean lacksAWindow() {
-      return harms.contains(Harm.LOST_WINDOW) || harms.contains(Harm.LYING_WATCH);
+      return harms.contains(Harm.LOST_WINDOW) || harms.contains(Harm.LYING_WATCH) || harms.contains(Harm.LONE_LYING_WATCH);
     }
 
     @Override
@@ -200,9 +202,17 @@ class SpareRuleTest {
     }
 
     @Override
+    public int watches() {
+      return 2;
+    }
+
+    @Override
     public List<List<Vouch>> vouches() {
       List<Vouch> all = List.of(new Vouch(0, vouched - 1, Hash.ZERO, Hash.ZERO, List.of()));
       List<Vouch> honest = lacksAWindow() ? List.of() : all;
+      if (harms.contains(Harm.LONE_LYING_WATCH)) {
+        return List.of(all);
+      }
       return List.of(honest, harms.contains(Harm.LYING_WATCH) ? all : honest);
     }
 

@@ -1,5 +1,6 @@
 package org.tallyway.cli.board;
 
+import org.tallyway.protocol.window.WindowRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -93,6 +94,18 @@ class WriteOffGuardsTest {
   void aBondThatIsGonePaysOnlyIfItWasForfeited() {
     assertThat(WriteOffCommand.mayMiss(true, status(1, 0, 0), PAID)).isTrue();
     assertThat(WriteOffCommand.mayMiss(true, status(2, 0, 0), PAID)).as("withdrawn").isFalse();
+  }
+
+  @Test
+  void aNewBondWaitsWheneverADemandAgainstTheLostOneMayBeOnItsWay() {
+    List<WindowRecord> unpaid = 
+        List.of(new WindowRecord(new ReservedWindow(0, 0, Hash.ZERO, KEYS.newest(), 1, 0, 0), 1, Hash.ZERO, Hash.ZERO, 0, 0));
+    for (long bond : List.of(1L, 2L)) {
+      assertThat(OwedStretch.obstacle(PAID, unpaid, bond).isPresent())
+          .isEqualTo(WriteOffCommand.mayMiss(true, status(bond, 0, 0), PAID));
+    }
+    assertThat(OwedStretch.obstacle(PAID, unpaid, 1)).isPresent();
+    assertThat(OwedStretch.obstacle(PAID, List.of(), 1)).isEmpty();
   }
 
   private static Status status(long bondNumber, long bond, int openWindows) {

@@ -1,5 +1,6 @@
 package org.tallyway.client.log;
 
+import org.tallyway.runtime.json.JsonValue;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -48,6 +49,22 @@ public final class LogAdmin {
   public Optional<LogState> awaitCopies(Duration patience) throws InterruptedException {
     return poll(
         node -> Request.get(node, "/v1/lanes", REQUEST_TIMEOUT), LogState::copied, patience);
+  }
+
+  /**
+   * What a lane has written off, by whichever of its replicas leads. None if no leader answers, or
+   * it runs release 0.5.0.
+   */
+  public static List<SlotRun> writtenOff(HttpClient http, List<URI> replicas) {
+    for (URI node : replicas) {
+      if (http.send(Request.get(node, "/v1/write-off", REQUEST_TIMEOUT)).join()
+              instanceof HttpResult.Answered(Response reply)
+          && reply.status() == 200) {
+        JsonValue state = Json.parse(reply.body());
+        return state.has("written_off") ? state.list("written_off", SlotRun::read) : List.of();
+      }
+    }
+    return List.of();
   }
 
   /** Resumes, and waits until every lane issues. Returns the last state seen, if any. */

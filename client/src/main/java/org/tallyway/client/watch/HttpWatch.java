@@ -69,6 +69,11 @@ public record HttpWatch(HttpClient http, URI url, int processes) implements Watc
     return lane.bool("lacks_entries");
   }
 
+  /** Whether it is known to read all that it has copied without the log's help. */
+  static boolean hasItsObjectsIn(JsonValue lane) {
+    return lane.has("lacks_objects") && !lane.bool("lacks_objects");
+  }
+
   /** The first seal under which a lane's past counts are held. */
   public static long countsFromIn(JsonValue lane) {
     return lane.number("counts_from");

@@ -1,5 +1,6 @@
 package org.tallyway.log.windows;
 
+import org.tallyway.protocol.board.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,6 +122,20 @@ public final class SafeStop implements AutoCloseable {
     }
     round();
     return leave;
+  }
+
+  /**
+   * The board's status, if a demand could cost a bond, and no replica that stays could answer it.
+   * Call it after {@link #awaitLeave}. A board that is silent takes no demand and no answer.
+   */
+  public Optional<Status> statusIfLastToAnswer(Duration boardsSilence) {
+    boolean anotherStays =
+        peerNames.get().stream().anyMatch(name -> answerOf(name).filter(Answer::stays).isPresent());
+    return keeper
+        .outlook()
+        .filter(seen -> !anotherStays && seen.ageMs() < boardsSilence.toMillis())
+        .map(NewestCertificate::status)
+        .filter(status -> status.bond() > 0 && lane.accounts() > 0);
   }
 
   @Override

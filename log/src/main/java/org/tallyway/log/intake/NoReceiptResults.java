@@ -73,6 +73,14 @@ final class NoReceiptResults {
         "A decision has this id in another Unicode form. Look the id up to see it.");
   }
 
+  /** Of the last answers, only this one tells every engine that the id may have been paid. */
+  static DecisionResult entryLost(String id) {
+    return new DecisionResult.Refused(
+        id,
+        Refusal.ID_CONFLICT,
+        "This id has a decision whose entry is lost, so the log cannot tell whether it is this one. It may have been paid: look the id up, and do not issue it anew.");
+  }
+
   static DecisionResult outsideBatch(String id) {
     return new DecisionResult.Refused(
         id,

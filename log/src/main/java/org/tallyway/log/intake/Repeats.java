@@ -59,7 +59,7 @@ final class Repeats {
   private final Gate gate;
   private final OpenPayouts open;
   private final RepeatedPayouts others;
-  private final StoredBatches stored = new StoredBatches();
+  private final StoredBatches stored = StoredBatches.forRepeats();
 
   Repeats(Lane lane, PayoutWorld world, OpenPayouts open, RepeatedPayouts others) {
     this.lane = lane;

@@ -346,8 +346,11 @@ final class Round {
     known.forEach(
         (row, at) -> {
           LeafBatch batch = batches.get(at.batchStart());
-          if (batch == null || !batch.has(at.position())) {
+          if (batch == null) {
             others.put(row, NoReceiptResults.noLeader(idOf(row)));
+            return;
+          } else if (!batch.has(at.position())) {
+            others.put(row, NoReceiptResults.entryLost(idOf(row)));
             return;
           }
           Hash commitment = batch.leaf(at.position()).commitment();

@@ -1,5 +1,9 @@
 package org.tallyway.log.link;
 
+import org.tallyway.protocol.merkle.Merkle;
+import java.util.stream.IntStream;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.archive.Archive;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +26,21 @@ public final class StoredBatches {
   private record Kept(LeafBatch batch, List<Optional<RawEntry>> entries, boolean whole) {}
 
   private final LinkedHashMap<Long, Kept> batches = new LinkedHashMap<>();
+  private final boolean takesSuppliedLeaves;
   private int entriesKept;
+
+  public StoredBatches() {
+    this(false);
+  }
+
+  private StoredBatches(boolean takesSuppliedLeaves) {
+    this.takesSuppliedLeaves = takesSuppliedLeaves;
+  }
+
+  /** A repeat brings its own body, so a lost entry's leaf is all that it needs of the disk. */
+  public static StoredBatches forRepeats() {
+    return new StoredBatches(true);
+  }
 
   /** Call it inside {@link LaneStore#read}. */
   public LeafBatch holding(LaneStore store, Placement at, Operator operator) {
@@ -51,13 +69,30 @@ public final class StoredBatches {
         LeafBatch.stored(
             store.window(Windows.windowOf(at.batchStart())),
             at.batchStart(),
-            entries.stream()
-                .map(entry -> entry.map(raw -> Decoder.parse(raw.leaf().array(), Leaf::decode)))
+            IntStream.range(0, entries.size())
+                .mapToObj(
+                    i ->
+                        entries
+                            .get(i)
+                            .map(RawEntry::leaf)
+                            .or(() -> suppliedLeaf(store.archive(), at.batchStart() + i))
+                            .map(leaf -> Decoder.parse(leaf.array(), Leaf::decode)))
                 .toList(),
             slot -> NotFetched.unlessGivenUp(() -> store.archive().leafHash(slot)));
     var kept = new Kept(batch, entries, !entries.contains(Optional.empty()));
     keep(at.batchStart(), kept);
     return kept;
+  }
+
+  private Optional<Bytes> suppliedLeaf(Archive archive, long slot) {
+    return archive
+        .writtenOff()
+        .leaf(slot)
+        .filter(_ -> takesSuppliedLeaves)
+        .filter(
+            leaf ->
+                NotFetched.unlessGivenUp(() -> archive.leafHash(slot))
+                    .equals(Optional.of(Merkle.leaf(leaf.array()))));
   }
 
   private synchronized void keep(long firstSlot, Kept kept) {

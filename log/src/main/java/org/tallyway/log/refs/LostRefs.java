@@ -173,9 +173,7 @@ public record LostRefs(PayoutWorld world, Lane lane, Questions questions) {
         .orElse(completedFuture(new RefVerdict.Go()))
         .thenCompose(
             alone ->
-                alone instanceof RefVerdict.Go
-                    ? takePart(follower, found).thenApply(_ -> alone)
-                    : completedFuture(alone))
+                alone instanceof RefVerdict.Go ? takePart(follower, found) : completedFuture(alone))
         .exceptionally(_ -> Reserving.UNHEARD);
   }
 
@@ -243,12 +241,21 @@ public record LostRefs(PayoutWorld world, Lane lane, Questions questions) {
   }
 
   /** A lost decision's reservations must name all that follow it, or later reviews would err. */
-  private CompletableFuture<Reservations> takePart(Decision follower, FoundIds found) {
-    var part =
-        new ReservedPart(follower.id(), follower.kind() == Kind.HOLD ? 0 : follower.amountMinor());
-    return lostOneIn(follower, Link.REF, found)
-        .map(lost -> ofLost(questions, lost, Link.REF, List.of(part)))
-        .orElse(completedFuture(Reservations.NONE));
+  private CompletableFuture<RefVerdict> takePart(Decision follower, FoundIds found) {
+    Optional<Payout> lost =
+        Optional.ofNullable(follower.ref()).filter(found::isLost).map(found.payouts()::get);
+    if (lost.isEmpty()) {
+      return completedFuture(new RefVerdict.Go());
+    }
+    SlotId slot = slotOf(lost.get());
+    return ofLost(questions, slot, Link.REF, List.of())
+        .thenCompose(
+            held ->
+                questions
+                    .search()
+                    .exactly(idsIn(held).filter(id -> !id.equals(follower.id())).toList())
+                    .thenApply(rivals -> new LostShare(follower, lost.get(), held, rivals)))
+        .thenCompose(share -> give(questions, slot.lane(), share.order()).thenApply(share::verdict));
   }
 
   private static Optional<SlotId> lostOneIn(Decision follower, Link link, FoundIds found) {

@@ -194,6 +194,7 @@ public final class AuditRoutes {
     out.writeNumberField("audited_windows", report.auditedWindows());
     out.writeNumberField("mirrored_windows", report.mirroredWindows());
     out.writeBooleanField("lacks_entries", report.lacksEntries() || objects.needsPeers());
+    out.writeBooleanField("lacks_objects", objects.needsPeers());
     out.writeBooleanField("counts_differ", report.countsDiffer());
     out.writeNumberField("counts_from", report.countsFrom());
     out.writeBooleanField("hears_board", watch.boardNow().isPresent());

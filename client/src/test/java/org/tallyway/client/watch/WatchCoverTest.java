@@ -1,4 +1,4 @@
-package org.tallyway.cli.log;
+package org.tallyway.client.watch;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,6 +30,18 @@ class WatchCoverTest {
     assertThat(holdsNine("{\"mirrored_windows\": 9, \"lacks_entries\": false}")).isTrue();
     assertThat(holdsNine("{\"mirrored_windows\": 8, \"lacks_entries\": false}")).isFalse();
     assertThat(holdsNine("{\"mirrored_windows\": 9, \"lacks_entries\": true}")).isFalse();
+  }
+
+  @Test
+  void oneThatHasGonePastALossHoldsItOnlyIfItServesAllElseFromItsOwnCopies() {
+    String past = "{\"mirrored_windows\": 9, \"lacks_entries\": true%s}";
+    JsonValue sound = Json.parse(past.formatted(", \"lacks_objects\": false").getBytes(UTF_8));
+    assertThat(WatchCover.holdsAllOf(9, sound, () -> true)).isTrue();
+    assertThat(WatchCover.holdsAllOf(9, sound, () -> false)).isFalse();
+    for (String field : List.of("", ", \"lacks_objects\": true")) {
+      JsonValue report = Json.parse(past.formatted(field).getBytes(UTF_8));
+      assertThat(WatchCover.holdsAllOf(9, report, () -> true)).isFalse();
+    }
   }
 
   @Test
@@ -86,11 +98,12 @@ class WatchCoverTest {
             .formatted(fields);
     return new WatchCover(board, status)
         .isWhole(
-            new LaneState(0, "log-0", true, true, true, "", OptionalLong.empty()),
-            Json.parse(report.getBytes(UTF_8)));
+            new WatchCover.Need(0, OptionalLong.empty(), List::of),
+            Json.parse(report.getBytes(UTF_8)),
+            () -> false);
   }
 
   private static boolean holdsNine(String report) {
-    return WatchCover.holdsAllOf(9, Json.parse(report.getBytes(UTF_8)));
+    return WatchCover.holdsAllOf(9, Json.parse(report.getBytes(UTF_8)), () -> false);
   }
 }

@@ -1,0 +1,94 @@
+package org.tallyway.log.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import org.tallyway.client.watch.WatchCover;
+import java.util.OptionalLong;
+import java.util.Optional;
+import org.tallyway.runtime.NodeContext;
+import org.tallyway.log.LogCore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.List;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.client.board.BoardApi;
+import org.tallyway.archive.Archive;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.log.recovery.WriteOffs;
+
+/**
+ * Keeps a lane's last replicas running after SIGTERM for as long as no watch could answer demands
+ * in their place. Only SIGKILL ends that, as a service manager sends it after its own time limit.
+ * Used on the thread that stops the node.
+ */
+final class LastToAnswer {
+  private static final Duration PAUSE = Duration.ofMillis(100);
+
+  /** A watch is a moment behind the last seal. */
+  private static final Duration BEFORE_WARNING = Duration.ofSeconds(3);
+
+  /** So a deployment that is stopped all at once is not held up. */
+  private static final Duration BOARDS_SILENCE = Duration.ofSeconds(1);
+
+  /** For a board that has been heard for a while since, and so may only be changing its leader. */
+  private static final Duration BOARDS_LONG_SILENCE = Duration.ofSeconds(10);
+
+  private static final String WARNING =
+      "WARNING: No watch was seen that can answer this lane's demands, so this node goes on running, since one demand could take the bond. It stops once a watch can, or a replica has started again. SIGKILL stops it at that risk.";
+
+  private final NodeContext context;
+  private final LogCore core;
+  private final BoardApi board;
+  private final HttpClient http;
+
+  LastToAnswer(NodeContext context, LogCore core, BoardApi board, HttpClient http) {
+    this.context = context;
+    this.core = core;
+    this.board = board;
+    this.http = http;
+  }
+
+  /** Blocks. */
+  void stayWhileNeeded() {
+    long began = System.nanoTime();
+    boolean warned = false;
+    CompletableFuture<Boolean> covered = completedFuture(false);
+    for (Optional<Status> status = need(false); status.isPresent(); status = need(warned)) {
+      if (covered.isDone()) {
+        if (covered.join()) {
+          return;
+        }
+        covered = ask(status.get());
+      }
+      if (!warned && System.nanoTime() - began >= BEFORE_WARNING.toNanos()) {
+        warned = true;
+        // The logger's own shutdown hook has closed it by now.
+        System.err.println(WARNING);
+      }
+      LockSupport.parkNanos(PAUSE.toNanos());
+    }
+  }
+
+  private Optional<Status> need(boolean heardForAWhile) {
+    Duration silence = heardForAWhile ? BOARDS_LONG_SILENCE : BOARDS_SILENCE;
+    return CompletableFuture.supplyAsync(
+            () -> core.safeStop().statusIfLastToAnswer(silence), context.loop())
+        .join();
+  }
+
+  /** On a thread of its own, since it may wait for a board that has just gone. */
+  private CompletableFuture<Boolean> ask(Status status) {
+    return CompletableFuture.supplyAsync(() -> isCovered(status), Thread::startVirtualThread)
+        .exceptionally(_ -> false);
+  }
+
+  private boolean isCovered(Status status) {
+    Archive archive = core.lane().archive().orElseThrow();
+    var lane =
+        new WatchCover.Need(
+            archive.lane(),
+            OptionalLong.of(archive.countsFrom()),
+            () -> WriteOffs.runsIn(archive.writtenOff().runs()));
+    return new WatchCover(board, status).uncovered(List.of(lane), context.trust(), http).isEmpty();
+  }
+}

@@ -21,6 +21,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [ampersands-halt-the-gateways](ampersands-halt-the-gateways.md) | Text full of `&` halted every gateway |
 | [answers-at-rest-skip-their-tenure](answers-at-rest-skip-their-tenure.md) | Some answers of a lane at rest did not wait for a tenure |
 | [audit-feed-needs-an-old-signing-key](audit-feed-needs-an-old-signing-key.md) | The audit feed lost its details with an old signing key |
+| [backup-from-before-a-write-off-never-catches-up](backup-from-before-a-write-off-never-catches-up.md) | A backup from before a written-off entry never catches up |
 | [backup-from-before-rollback-pays-twice](backup-from-before-rollback-pays-twice.md) | A replica from before a rollback joined its shard with other contents, and paid twice |
 | [backup-of-010-pays-twice-beside-empty-watches](backup-of-010-pays-twice-beside-empty-watches.md) | A ledger restored from backups of 0.1.0 paid again beside watches that had lost their marks |
 | [backup-of-020-revives-undone-return](backup-of-020-revives-undone-return.md) | A return that was undone after the upgrade came back with a backup of 0.2.0 |
@@ -259,6 +260,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [json-reason-spoils-an-export](json-reason-spoils-an-export.md) | A reason that looked like a receipt broke every reader's export |
 | [key-rotate-believes-one-node](key-rotate-believes-one-node.md) | One board node made `key rotate` report a rotation that never happened |
 | [key-rotate-waits-for-a-removed-replica](key-rotate-waits-for-a-removed-replica.md) | `key rotate` told the operator to start a removed replica |
+| [key-rotated-during-a-restore-strands-the-lane](key-rotated-during-a-restore-strands-the-lane.md) | A key that was rotated during a restore stranded the lane |
 | [key-rotation-frees-false-receipt](key-rotation-frees-false-receipt.md) | A key rotation disowned a receipt in a window that was never reserved |
 | [keyless-node-refuses-paid-payout](keyless-node-refuses-paid-payout.md) | A log node that lacked a bank's key called a paid payout `invalid` |
 | [lagging-list-loses-a-stripe-return](lagging-list-loses-a-stripe-return.md) | A Stripe reversal was lost if the list of transfers lagged |

@@ -1,8 +1,5 @@
 package org.tallyway.archive;
 
-import org.tallyway.archive.pack.Suspects;
-import org.tallyway.archive.pack.BlockSpan;
-import org.tallyway.archive.window.BlockRefill;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,13 +23,16 @@ import org.tallyway.archive.counts.Tally;
 import org.tallyway.archive.counts.UndoLog;
 import org.tallyway.archive.loss.Loss;
 import org.tallyway.archive.loss.WrittenOff;
+import org.tallyway.archive.pack.BlockSpan;
 import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.pack.PackedWindows;
+import org.tallyway.archive.pack.Suspects;
 import org.tallyway.archive.store.Flaw;
 import org.tallyway.archive.store.Scrubber;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
+import org.tallyway.archive.window.BlockRefill;
 import org.tallyway.archive.window.CutChains;
 import org.tallyway.archive.window.EntryRefill;
 import org.tallyway.archive.window.Lacking;

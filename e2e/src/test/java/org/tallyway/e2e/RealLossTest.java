@@ -1,29 +1,30 @@
 package org.tallyway.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.io.UncheckedIOException;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import java.nio.file.StandardOpenOption;
-import org.tallyway.sandbox.cluster.Shell;
-import java.nio.file.Path;
-import java.util.Optional;
-import org.tallyway.sandbox.cluster.LocalNode;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.nio.file.Files;
-import org.tallyway.runtime.store.FileTrees;
-import java.nio.channels.FileChannel;
-import java.util.Comparator;
-import java.nio.ByteBuffer;
+
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.json.JsonValue;
-import org.junit.jupiter.api.Tag;
+import org.tallyway.runtime.store.FileTrees;
+import org.tallyway.sandbox.cluster.LocalNode;
+import org.tallyway.sandbox.cluster.Shell;
 
 /**
- * A page of an object goes bad on every replica before any watch has it. The operator then follows
+ * A byte of an object goes bad on every replica before any watch has it. The operator then follows
  * docs/operating/lost-entries.md, and goes on with ordinary work.
  */
 @Tag("long")
@@ -39,11 +40,18 @@ class RealLossTest {
         cluster.run("watch", "clear", "--dir", watch.files().root().toString()).expect(0);
       }
       cluster.run("bond", "post").expect(0);
+      for (LocalNode watch : cluster.nodes(Role.WATCH)) {
+        String audited = "tallyway_watch_audited_windows{lane=\"0\"}";
+        long window = issued.getLast().number("window");
+        Web.until("a watch goes on", () -> Web.metric(watch.node().url(), audited) > window);
+      }
 
       Files.writeString(cluster.file("later.jsonl"), wage("later", 0) + "\n" + wage("later", 1));
       cluster.run("payout", "later.jsonl").expect(0);
       assertThat(cluster.paidIds()).containsExactlyInAnyOrder("later-0", "later-1");
-      assertThat(Payroll.field(cluster.payroll().decideLines(List.of(wage("wage", victim))), "receipt"))
+      assertThat(
+              Payroll.field(
+                  cluster.payroll().decideLines(List.of(wage("wage", victim))), "receipt"))
           .containsExactly(issued.get(victim).text("receipt"));
       for (int account : List.of(0, WAGES - 1)) {
         Web.until("a statement is complete", () -> statement(cluster, account).code() == 0);
@@ -68,9 +76,9 @@ class RealLossTest {
     List<LocalNode> log = cluster.nodes(Role.LOG);
     Web.until("all is packed", () -> log.stream().allMatch(node -> firstObject(node).isPresent()));
     for (LocalNode node : log) {
-      zero(firstObject(node).orElseThrow(), 100_000, 4096);
+      invert(firstObject(node).orElseThrow(), 100_000, 1);
       // A larger log has deleted this file by now.
-      zero(dataOf(node).resolve("state/archive/entries-0000000000000000.seg"), 50_000, 100_000);
+      invert(dataOf(node).resolve("state/archive/entries-0000000000000000.seg"), 50_000, 100_000);
     }
     for (LocalNode watch : cluster.nodes(Role.WATCH)) {
       watch.start();
@@ -83,9 +91,12 @@ class RealLossTest {
   private static int writeOff(Cluster cluster, List<JsonValue> issued) throws Exception {
     JsonValue found = cluster.run("write-off", "receipts.jsonl", "--json").expect(1).json();
     long lost = found.number("lost");
-    assertThat(lost).isBetween(1L, 256L);
+    assertThat(lost).isBetween(1L, 128L);
     JsonValue done =
-        cluster.run("write-off", "receipts.jsonl", "--json", "--confirm", "" + lost).expect(0).json();
+        cluster
+            .run("write-off", "receipts.jsonl", "--json", "--confirm", "" + lost)
+            .expect(0)
+            .json();
     assertThat(done.number("settled")).isEqualTo(lost);
     long slot = done.list("runs", run -> run.number("first_slot")).getFirst();
     return issued.stream().map(each -> each.number("slot")).toList().indexOf(slot);
@@ -172,9 +183,12 @@ class RealLossTest {
         .min(Comparator.naturalOrder());
   }
 
-  private static void zero(Path file, long at, int bytes) throws IOException {
-    try (var channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      channel.write(ByteBuffer.allocate(bytes), at);
+  private static void invert(Path file, long at, int count) throws IOException {
+    try (var channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      ByteBuffer bytes = ByteBuffer.allocate(count);
+      channel.read(bytes, at);
+      IntStream.range(0, count).forEach(i -> bytes.put(i, (byte) ~bytes.get(i)));
+      channel.write(bytes.flip(), at);
     }
   }
 

@@ -2,6 +2,7 @@ package org.tallyway.log;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -74,6 +75,50 @@ class CatchUpTest {
     for (String id : List.of("barred at work", "barred at rest")) {
       assertThat(rig.decide(Rig.decision(id))).isInstanceOf(Refused.class);
     }
+  }
+
+  @Test
+  void aKeyThatIsRotatedDuringARestoreDoesNotStrandTheLane() {
+    List<RigNode> old = backUp();
+    rig.decide(Rig.decision("lost"));
+    rig.pause();
+    assertThat(caller.cancel(rig.node(1), "barred at rest")).isEqualTo(BARRED);
+    rig.run(1);
+    rig.nodes.forEach(node -> node.reachesBoard = false);
+    rig.rotateKey();
+    old.forEach(node -> node.operator.updateSigningKeys(rig.signingKeys));
+
+    forceBackTo(old);
+    resume();
+
+    assertThat(rig.decide(Rig.decision("new"))).isInstanceOf(Issued.class);
+    assertThat(rig.decide(Rig.decision("barred at rest"))).isInstanceOf(Refused.class);
+  }
+
+  /** Expected to fail: a catch-up needs the bytes of every entry that the backup lacks. */
+  @Test
+  void aBackupFromBeforeAnEntryThatWasWrittenOffCatchesUp() {
+    List<RigNode> old = backUp();
+    var lost = (Issued) rig.decide(Rig.decision("lost"));
+    rig.run(3);
+    rig.nodes.forEach(RigNode::persist);
+    rig.nodes.forEach(RigNode::crash);
+    rig.node(0).group.allowFlaws();
+    rig.nodes.forEach(RigNode::restart);
+    rig.nodes.forEach(node -> node.files.open("entries-0000000000000000.seg").damage(40));
+    rig.watch.hasOnlyLeaves = true;
+    rig.node(0).lead();
+    rig.run(3);
+    RigWriteOff.of(rig, lost.receipt());
+    rig.pause();
+
+    forceBackTo(old);
+    resume();
+
+    DecisionResult result = rig.decide(Rig.decision("new"));
+    assertThatThrownBy(() -> assertThat(result).isInstanceOf(Issued.class))
+        .isInstanceOf(AssertionError.class);
+    assertThat(rig.node(0).core.concerns()).anyMatch(why -> why.contains("gives the entries"));
   }
 
   @Test

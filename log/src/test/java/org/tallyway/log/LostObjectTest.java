@@ -1,33 +1,34 @@
 package org.tallyway.log;
 
-import org.tallyway.protocol.demand.OpenDemand;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
-import org.tallyway.runtime.http.SameRelease;
-import org.tallyway.protocol.receipt.Receipt;
-import org.tallyway.protocol.archive.RawEntry;
-import org.tallyway.protocol.receipt.PublicPart;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Optional;
-import org.tallyway.runtime.store.ObjectId;
-import java.util.List;
-import org.tallyway.protocol.receipt.Leaf;
-import java.util.stream.IntStream;
-import java.util.stream.Gatherers;
+
+import java.io.IOException;
 import java.nio.file.Files;
-import org.tallyway.protocol.demand.Demand;
-import org.tallyway.protocol.decision.Decision;
-import java.util.concurrent.CompletableFuture;
-import org.tallyway.archive.pack.ColdRead;
-import java.util.Arrays;
 import java.util.ArrayList;
-import org.tallyway.archive.Answerer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.Random;
-import org.tallyway.archive.pack.Block;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.archive.Answerer;
 import org.tallyway.archive.Archive;
+import org.tallyway.archive.pack.Block;
+import org.tallyway.archive.pack.ColdRead;
 import org.tallyway.client.log.DecisionResult.Issued;
+import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.demand.Demand;
+import org.tallyway.protocol.demand.OpenDemand;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.receipt.PublicPart;
+import org.tallyway.protocol.receipt.Receipt;
+import org.tallyway.runtime.http.SameRelease;
+import org.tallyway.runtime.store.ObjectId;
 
 /** Parts of a lane's first object go bad on every replica. Accounts have entries on both sides. */
 class LostObjectTest {
@@ -86,7 +87,9 @@ class LostObjectTest {
       PublicPart part = Receipt.publicPartOf(each.receipt());
       Leaf leaf = part.leaf();
       assertThat(answers(new Demand.Inclusion(part))).as("slot %s", each.slot()).isTrue();
-      assertThat(answers(new Demand.NthEntry(0, leaf.tag(), leaf.ordinal(), archive(1).sealedWindows())))
+      assertThat(
+              answers(
+                  new Demand.NthEntry(0, leaf.tag(), leaf.ordinal(), archive(1).sealedWindows())))
           .as("entry in slot %s", each.slot())
           .isEqualTo(!lost.contains(each));
     }

@@ -1,12 +1,12 @@
 package org.tallyway.log;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallyway.log.RefRig.decision;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Details;
@@ -207,7 +207,9 @@ class LostRelativeTest {
   @Test
   void theReservationsOfALostHoldStillSayWhatIsLeftOfIt() {
     payAndLoseTheFirst(
-        decision("lost", Kind.HOLD, 100, "wage"), WAGE, decision("first", Kind.RELEASE, 30, "lost"));
+        decision("lost", Kind.HOLD, 100, "wage"),
+        WAGE,
+        decision("first", Kind.RELEASE, 30, "lost"));
     assertIsPaidOnlyOnceResumed(decision("second", Kind.RELEASE, 50, "lost"));
     log.pay("over", Kind.RELEASE, 21, "lost");
     log.rig.run(2.0 * PayoutRules.USUAL_FIRST_TRY.toSeconds());

@@ -1,6 +1,5 @@
 package org.tallyway.log;
 
-import org.tallyway.protocol.window.Windows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.tallyway.client.log.SlotRun;
 import org.tallyway.log.node.WriteOffRoutes;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.json.JsonValue;
@@ -43,7 +43,10 @@ final class RigWriteOff {
   Optional<Long> surveyFrom(long window) {
     survey = rig.clock.nanoTime() + 1;
     for (int second = 0; second < MOST_SECONDS; second++) {
-      Response reply = post(WriteOffRoutes.SURVEY_PATH, "{'survey': %d, 'from_window': %d}".formatted(survey, window));
+      Response reply =
+          post(
+              WriteOffRoutes.SURVEY_PATH,
+              "{'survey': %d, 'from_window': %d}".formatted(survey, window));
       JsonValue json = Json.parse(reply.body());
       if (json.has("lost")) {
         return Optional.of(

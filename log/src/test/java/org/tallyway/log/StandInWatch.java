@@ -1,10 +1,5 @@
 package org.tallyway.log;
 
-import org.tallyway.protocol.window.Windows;
-import org.tallyway.archive.pack.NotFetched;
-import org.tallyway.protocol.merkle.Merkle;
-import org.tallyway.protocol.merkle.MemoryTree;
-import org.tallyway.protocol.crypto.Hash;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -21,13 +16,18 @@ import java.util.stream.IntStream;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.journal.JournalCopy;
 import org.tallyway.archive.journal.PackedPieces;
+import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.archive.serve.HistoryApi;
 import org.tallyway.objects.LocalFolder;
 import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.archive.JournalPiece;
 import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.merkle.MemoryTree;
+import org.tallyway.protocol.merkle.Merkle;
 import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.store.DamagedException;

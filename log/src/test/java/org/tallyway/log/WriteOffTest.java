@@ -1,7 +1,5 @@
 package org.tallyway.log;
 
-import org.tallyway.client.payout.PayoutResult;
-import org.tallyway.client.log.DecisionResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,7 +8,9 @@ import org.tallyway.archive.Archive;
 import org.tallyway.archive.loss.LostLinks;
 import org.tallyway.archive.loss.WrittenOff;
 import org.tallyway.archive.store.SegmentedFile;
+import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Payout;
+import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.receipt.Receipt;
 

@@ -1,6 +1,5 @@
 package org.tallyway.objects;
 
-import org.tallyway.runtime.store.ObjectRead;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -13,6 +12,7 @@ import java.util.Objects;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.store.FileWork;
 import org.tallyway.runtime.store.ObjectId;
+import org.tallyway.runtime.store.ObjectRead;
 
 /**
  * Writes one object to the local folder, from front to back. Each call waits for the disk, so give

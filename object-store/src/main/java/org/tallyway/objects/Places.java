@@ -1,9 +1,5 @@
 package org.tallyway.objects;
 
-import java.util.function.Supplier;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import org.tallyway.protocol.wire.Bytes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
@@ -15,10 +11,14 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.runtime.store.ObjectId;
 import org.tallyway.runtime.store.ObjectRead;
 import org.tallyway.runtime.store.ObjectStore;

@@ -1,14 +1,14 @@
 package org.tallyway.archive.pack;
 
-import org.tallyway.archive.loss.WrittenOff;
-import org.tallyway.protocol.window.Windows;
-import java.util.Optional;
-import org.tallyway.objects.ObjectWriter;
-import org.tallyway.runtime.store.ObjectRead;
-import org.tallyway.runtime.store.ObjectId;
-import java.util.stream.LongStream;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.tallyway.archive.loss.WrittenOff;
+import org.tallyway.objects.ObjectWriter;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bisection;
+import org.tallyway.runtime.store.ObjectId;
+import org.tallyway.runtime.store.ObjectRead;
 
 /**
  * Knows which of a replica's objects may have no sound copy, and begins their repairs. Any thread

@@ -1,6 +1,5 @@
 package org.tallyway.archive.pack;
 
-import java.util.stream.IntStream;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.tallyway.archive.loss.WrittenOff;
 import org.tallyway.archive.tree.Tile;

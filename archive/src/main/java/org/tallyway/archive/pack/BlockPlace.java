@@ -1,8 +1,8 @@
 package org.tallyway.archive.pack;
 
-import java.util.List;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
+import java.util.List;
 import org.tallyway.archive.loss.WrittenOff;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.runtime.store.ObjectId;

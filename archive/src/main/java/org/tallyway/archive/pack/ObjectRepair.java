@@ -1,19 +1,20 @@
 package org.tallyway.archive.pack;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import org.tallyway.objects.StoredObjects;
-import org.tallyway.objects.Search;
-import java.util.Optional;
-import org.tallyway.objects.ObjectWriter;
-import org.tallyway.runtime.store.ObjectRead;
-import org.tallyway.runtime.store.ObjectId;
-import org.tallyway.archive.loss.Loss;
-import java.util.List;
-import org.tallyway.protocol.wire.InvalidException;
-import org.tallyway.protocol.crypto.Hash;
-import java.util.concurrent.CompletableFuture;
-import org.tallyway.protocol.wire.Bytes;
+
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.tallyway.archive.loss.Loss;
+import org.tallyway.objects.ObjectWriter;
+import org.tallyway.objects.Search;
+import org.tallyway.objects.StoredObjects;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.runtime.store.ObjectId;
+import org.tallyway.runtime.store.ObjectRead;
 
 /**
  * One try at putting an object together block by block: from this node's copy, the stores, the
@@ -205,7 +206,8 @@ public final class ObjectRepair {
       return watches
           .of(block)
           .thenAcceptAsync(
-              rebuilt -> rebuilt.ifPresentOrElse(its -> keep(block, its), () -> lack(block, search)),
+              rebuilt ->
+                  rebuilt.ifPresentOrElse(its -> keep(block, its), () -> lack(block, search)),
               objects.workers());
     }
 
@@ -231,7 +233,8 @@ public final class ObjectRepair {
       } else if (!lacking.isEmpty()) {
         owner.noteBad(number);
         copy.filter(_ -> hasGained).ifPresent(file -> file.finishAsDamagedCopyOf(listed));
-        return new Result(List.copyOf(lacking), mayBeElsewhere, watches.isUnsure(), Optional.empty());
+        return new Result(
+            List.copyOf(lacking), mayBeElsewhere, watches.isUnsure(), Optional.empty());
       }
       Optional<Hash> made = copy.map(file -> file.finish(listed.name()).hash());
       boolean isAwaited =
@@ -239,7 +242,8 @@ public final class ObjectRepair {
               .anyMatch(window -> window >= row.firstWindow() && window < row.endWindow());
       Optional<Loss.Remade> remade =
           made.filter(hash -> hasZeros && (isAwaited || !hash.equals(listed.hash())))
-              .map(hash -> new Loss.Remade(row.firstWindow(), row.endWindow(), listed.hash(), hash));
+              .map(
+                  hash -> new Loss.Remade(row.firstWindow(), row.endWindow(), listed.hash(), hash));
       if (remade.isEmpty() && (made.isPresent() || !hasGained)) {
         owner.noteSound(number);
       }

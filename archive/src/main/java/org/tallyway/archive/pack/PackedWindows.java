@@ -1,26 +1,26 @@
 package org.tallyway.archive.pack;
 
-import java.util.function.LongToIntFunction;
-import java.util.Map;
-import org.tallyway.archive.loss.Loss;
-import org.tallyway.objects.LocalFolder;
-import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.tallyway.archive.loss.Loss;
 import org.tallyway.archive.loss.WrittenOff;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
 import org.tallyway.archive.store.Table;
 import org.tallyway.objects.Catalog;
+import org.tallyway.objects.LocalFolder;
 import org.tallyway.objects.ObjectWriter;
 import org.tallyway.objects.StoredObjects;
 import org.tallyway.protocol.crypto.Hash;
@@ -102,7 +102,11 @@ public final class PackedWindows implements Stored {
     attached =
         new Attached(
             home,
-            new BlockFetcher(home, cache, opened, position -> slotAround(position, _ -> false),
+            new BlockFetcher(
+                home,
+                cache,
+                opened,
+                position -> slotAround(position, _ -> false),
                 place -> bad.ifPresent(its -> its.noteUnread(place.row()))));
     home.objects().keep(ObjectRow.folderOf(home.lane()), new Listed(home));
   }

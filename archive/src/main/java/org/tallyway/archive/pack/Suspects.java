@@ -1,13 +1,13 @@
 package org.tallyway.archive.pack;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import org.tallyway.runtime.store.KeyValue;
-import org.tallyway.protocol.wire.Encoder;
-import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.runtime.store.DamagedException;
 import java.nio.ByteBuffer;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.runtime.store.Batch;
+import org.tallyway.runtime.store.DamagedException;
+import org.tallyway.runtime.store.KeyValue;
 
 /**
  * The objects of which a log's replica has failed to read a part. They outlast a restart, so that a

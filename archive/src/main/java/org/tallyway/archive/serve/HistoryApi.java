@@ -1,11 +1,11 @@
 package org.tallyway.archive.serve;
 
-import org.tallyway.protocol.crypto.Hash;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.tallyway.protocol.archive.JournalPiece;
 import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.Bytes;
 

@@ -1,6 +1,5 @@
 package org.tallyway.archive.serve;
 
-import org.tallyway.protocol.crypto.Hash;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.tallyway.protocol.archive.ArchivePaths;
 import org.tallyway.protocol.archive.EntryPage;
 import org.tallyway.protocol.archive.JournalPiece;
 import org.tallyway.protocol.archive.RawEntry;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.Bytes;

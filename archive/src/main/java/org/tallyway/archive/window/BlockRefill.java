@@ -1,21 +1,21 @@
 package org.tallyway.archive.window;
 
-import org.tallyway.protocol.window.Windows;
-import java.util.function.ToLongFunction;
-import org.tallyway.archive.tree.Tile;
-import org.tallyway.archive.pack.StoredEntry;
-import java.util.Optional;
-import org.tallyway.protocol.merkle.Merkle;
-import java.util.Map;
-import org.tallyway.archive.loss.LostLinks;
-import java.util.List;
-import org.tallyway.protocol.receipt.Leaf;
 import java.util.HashMap;
-import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.wire.Bytes;
-import org.tallyway.archive.pack.BlockWriter;
-import org.tallyway.archive.pack.BlockSpan;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import org.tallyway.archive.loss.LostLinks;
 import org.tallyway.archive.pack.Block;
+import org.tallyway.archive.pack.BlockSpan;
+import org.tallyway.archive.pack.BlockWriter;
+import org.tallyway.archive.pack.StoredEntry;
+import org.tallyway.archive.tree.Tile;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.receipt.Leaf;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
 
 /**
  * Makes a lost block again from a watch's entries. Nobody need be trusted, since the result must

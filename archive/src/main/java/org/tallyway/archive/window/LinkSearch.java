@@ -1,6 +1,5 @@
 package org.tallyway.archive.window;
 
-import org.tallyway.archive.pack.BlockSpan;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.tallyway.archive.pack.BlockSpan;
 import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.receipt.Leaf;

@@ -1,6 +1,5 @@
 package org.tallyway.archive.window;
 
-import org.tallyway.archive.pack.Block;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -8,18 +7,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.loss.Loss;
 import org.tallyway.archive.loss.LostRuns;
 import org.tallyway.archive.loss.WrittenOff;
+import org.tallyway.archive.pack.Block;
 import org.tallyway.archive.pack.PlacedEntry;
 import org.tallyway.archive.pack.StoredEntry;
-import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.merkle.Merkle;
 import org.tallyway.protocol.receipt.Leaf;
-import org.tallyway.protocol.window.Windows;
 
 /**
  * Finds what follows from the newest lines of the write-offs, so that no demand has to wait for it:

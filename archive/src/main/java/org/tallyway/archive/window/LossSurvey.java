@@ -1,23 +1,23 @@
 package org.tallyway.archive.window;
 
-import java.util.TreeMap;
-import org.tallyway.archive.pack.StoredEntry;
-import org.tallyway.archive.pack.NotFetched;
-import java.util.NavigableMap;
-import java.util.stream.IntStream;
-import org.tallyway.archive.pack.BlockSpan;
-import org.tallyway.archive.pack.Block;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.counts.CountsMap;
 import org.tallyway.archive.loss.Loss;
 import org.tallyway.archive.loss.LostRuns;
 import org.tallyway.archive.loss.WrittenOff;
+import org.tallyway.archive.pack.Block;
+import org.tallyway.archive.pack.BlockSpan;
+import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.archive.pack.PackedMark;
+import org.tallyway.archive.pack.StoredEntry;
 import org.tallyway.archive.tree.Tile;
 import org.tallyway.protocol.window.Windows;
 
@@ -111,7 +111,9 @@ public final class LossSurvey {
         .forEach(block -> lostBlocks.put(block.firstSlot(), block));
     shown
         .receipts(
-            slot -> (lost.has(slot) || isInLostBlock(slot) || earlier.has(slot)) && earlier.leaf(slot).isEmpty(),
+            slot ->
+                (lost.has(slot) || isInLostBlock(slot) || earlier.has(slot))
+                    && earlier.leaf(slot).isEmpty(),
             MOST_RECEIPTS)
         .forEach(part -> lines.add(new Loss.Receipt(part)));
     lostBlocks.keySet().forEach(slot -> lines.add(new Loss.WholeBlock(slot)));

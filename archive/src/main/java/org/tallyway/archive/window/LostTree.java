@@ -1,20 +1,20 @@
 package org.tallyway.archive.window;
 
-import org.tallyway.archive.loss.WrittenOff;
-import org.tallyway.protocol.window.Windows;
-import org.tallyway.archive.tree.Tile;
-import java.util.Optional;
-import java.util.Objects;
-import org.tallyway.protocol.merkle.Merkle;
-import java.util.Map;
-import org.tallyway.archive.loss.Loss;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.HashMap;
-import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.archive.pack.Block;
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.tallyway.archive.loss.Loss;
+import org.tallyway.archive.loss.WrittenOff;
+import org.tallyway.archive.pack.Block;
+import org.tallyway.archive.tree.Tile;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.merkle.Merkle;
+import org.tallyway.protocol.window.Windows;
 
 /**
  * The tree of a packed window with lost entries, worked out again from its leaves and from the

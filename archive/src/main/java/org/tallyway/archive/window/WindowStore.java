@@ -98,7 +98,12 @@ public final class WindowStore implements Stored {
   /** It opens though its files are cut short or lost. Reads of what they lack fail as damage. */
   public WindowStore(Directory directory, long segmentBytes, Mark mark) {
     packed =
-        new PackedWindows(directory, mark.packed(), window -> sealed(window).root(), window -> sealed(window).used(), writtenOff);
+        new PackedWindows(
+            directory,
+            mark.packed(),
+            window -> sealed(window).root(),
+            window -> sealed(window).used(),
+            writtenOff);
     entries =
         SegmentedFile.withGaps(
             directory, ENTRIES, ENTRIES_FILE_BYTES, mark.packed().entriesEnd(), mark.entriesSize());

@@ -1,6 +1,5 @@
 package org.tallyway.cli.board;
 
-import org.tallyway.client.log.LogAdmin;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.net.URI;
@@ -21,6 +20,7 @@ import java.util.stream.Stream;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.cli.shell.Target;
+import org.tallyway.client.log.LogAdmin;
 import org.tallyway.client.log.SlotRun;
 import org.tallyway.log.node.WriteOffRoutes;
 import org.tallyway.protocol.receipt.PublicPart;

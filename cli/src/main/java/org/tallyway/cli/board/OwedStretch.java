@@ -1,9 +1,9 @@
 package org.tallyway.cli.board;
 
-import org.tallyway.protocol.window.WindowRecord;
-import org.tallyway.protocol.evidence.Stretches;
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
+import org.tallyway.protocol.evidence.Stretches;
+import org.tallyway.protocol.window.WindowRecord;
 
 /**
  * A bond that was lost for another offence can still pay for one stretch of written-off entries,

@@ -334,6 +334,9 @@ public final class WriteOffCommand extends Subcommand {
         new StringBuilder(
             "Written off: %d. Settled on the board: %d."
                 .formatted(result.writtenOff(), result.settled()));
+    text.append(
+        "%nBack the log up again, since a backup from before these entries cannot catch up past them."
+            .formatted());
     if (result.withoutLeaf() > 0) {
       text.append(
           "%nWithout a leaf that can be proven: %d. A worker's demand for one can cost a bond. Run this again with any receipts that turn up."

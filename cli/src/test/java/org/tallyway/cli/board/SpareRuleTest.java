@@ -77,7 +77,14 @@ class SpareRuleTest {
 
   /** The board itself refuses a bond beside an open window, so that condition has no row. */
   @ParameterizedTest
-  @CsvSource({"0, STOLEN_KEY", "2, STARVED", "3, LOST_WINDOW", "3, LYING_WATCH", "3, LONE_LYING_WATCH", "4, OLD_DEMAND"})
+  @CsvSource({
+    "0, STOLEN_KEY",
+    "2, STARVED",
+    "3, LOST_WINDOW",
+    "3, LYING_WATCH",
+    "3, LONE_LYING_WATCH",
+    "4, OLD_DEMAND"
+  })
   void eachConditionSavesABond(int leftOut, Harm harm) throws InterruptedException {
     var without = new ArrayList<Long>();
     for (int seed = 1; seed <= 5; seed++) {
@@ -188,7 +195,9 @@ class SpareRuleTest {
     }
 
     private boolean lacksAWindow() {
-      return harms.contains(Harm.LOST_WINDOW) || harms.contains(Harm.LYING_WATCH) || harms.contains(Harm.LONE_LYING_WATCH);
+      return harms.contains(Harm.LOST_WINDOW)
+          || harms.contains(Harm.LYING_WATCH)
+          || harms.contains(Harm.LONE_LYING_WATCH);
     }
 
     @Override

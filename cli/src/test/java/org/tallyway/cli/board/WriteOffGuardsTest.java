@@ -1,6 +1,5 @@
 package org.tallyway.cli.board;
 
-import org.tallyway.protocol.window.WindowRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +26,7 @@ import org.tallyway.protocol.evidence.Stretches;
 import org.tallyway.protocol.genesis.Timing;
 import org.tallyway.protocol.merkle.TreeHead;
 import org.tallyway.protocol.window.ReservedWindow;
+import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
@@ -98,8 +98,15 @@ class WriteOffGuardsTest {
 
   @Test
   void aNewBondWaitsWheneverADemandAgainstTheLostOneMayBeOnItsWay() {
-    List<WindowRecord> unpaid = 
-        List.of(new WindowRecord(new ReservedWindow(0, 0, Hash.ZERO, KEYS.newest(), 1, 0, 0), 1, Hash.ZERO, Hash.ZERO, 0, 0));
+    List<WindowRecord> unpaid =
+        List.of(
+            new WindowRecord(
+                new ReservedWindow(0, 0, Hash.ZERO, KEYS.newest(), 1, 0, 0),
+                1,
+                Hash.ZERO,
+                Hash.ZERO,
+                0,
+                0));
     for (long bond : List.of(1L, 2L)) {
       assertThat(OwedStretch.obstacle(PAID, unpaid, bond).isPresent())
           .isEqualTo(WriteOffCommand.mayMiss(true, status(bond, 0, 0), PAID));

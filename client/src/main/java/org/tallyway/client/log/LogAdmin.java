@@ -1,6 +1,5 @@
 package org.tallyway.client.log;
 
-import org.tallyway.runtime.json.JsonValue;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.tallyway.runtime.http.Problem;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.json.Json;
+import org.tallyway.runtime.json.JsonValue;
 
 /**
  * Pauses and resumes the whole log, through any of its nodes. Calls block, are safe to repeat, and

@@ -1,16 +1,16 @@
 package org.tallyway.client.watch;
 
-import org.tallyway.protocol.window.Windows;
-import org.tallyway.protocol.window.WindowRecord;
-import org.tallyway.protocol.window.Vouch;
-import org.tallyway.client.log.SlotRun;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
-import java.util.List;
-import org.tallyway.protocol.archive.LeavesRequest;
-import org.tallyway.protocol.archive.EntryPage;
-import java.util.BitSet;
 import org.tallyway.client.archive.ArchiveApi;
+import org.tallyway.client.log.SlotRun;
+import org.tallyway.protocol.archive.EntryPage;
+import org.tallyway.protocol.archive.LeavesRequest;
+import org.tallyway.protocol.window.Vouch;
+import org.tallyway.protocol.window.WindowRecord;
+import org.tallyway.protocol.window.Windows;
 
 /** Finds out which entries one watch can prove, by asking for them. Its calls block. */
 record HeldEntries(ArchiveApi watch) {

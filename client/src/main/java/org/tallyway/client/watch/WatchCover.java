@@ -1,28 +1,28 @@
 package org.tallyway.client.watch;
 
 import java.net.URI;
-import org.tallyway.runtime.config.Trust;
-import java.util.function.Supplier;
-import org.tallyway.client.log.SlotRun;
-import org.tallyway.protocol.genesis.Signed;
-import org.tallyway.protocol.complaint.ReachReport;
-import java.util.OptionalLong;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import org.tallyway.runtime.json.JsonValue;
-import org.tallyway.runtime.json.JsonException;
-import org.tallyway.protocol.wire.InvalidException;
-import org.tallyway.client.archive.HttpArchive;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.tallyway.client.archive.HttpArchive;
 import org.tallyway.client.board.BoardApi;
-import java.util.ArrayList;
+import org.tallyway.client.log.SlotRun;
 import org.tallyway.protocol.board.Status;
-import org.tallyway.runtime.config.Role;
+import org.tallyway.protocol.complaint.ReachReport;
+import org.tallyway.protocol.genesis.Signed;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.config.Node;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.json.JsonException;
+import org.tallyway.runtime.json.JsonValue;
 
 /**
  * Whether a watch can answer every demand that a lane at rest could answer itself. Its calls wait

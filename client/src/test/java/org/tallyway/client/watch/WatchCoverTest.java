@@ -12,7 +12,6 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.board.BoardApi;
-import org.tallyway.client.log.LogState.LaneState;
 import org.tallyway.protocol.board.KeySchedule;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.board.Standing;

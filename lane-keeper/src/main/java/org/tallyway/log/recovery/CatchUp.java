@@ -21,7 +21,6 @@ import org.tallyway.log.state.LaneMachine;
 import org.tallyway.protocol.archive.JournalPiece;
 import org.tallyway.protocol.board.LaneStatus;
 import org.tallyway.protocol.board.Status;
-import org.tallyway.protocol.crypto.SigningKey;
 import org.tallyway.protocol.window.Tenure;
 import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.wire.InvalidException;
@@ -180,12 +179,12 @@ final class CatchUp {
         Uncovered.unless(
             piece.name().part() > 0 || hasSealedAsTheBoard(archive, window),
             "its own seals are not the board's");
-        SigningKey key =
-            keys.keyOf(archive, status, window)
-                .orElseThrow(() -> new Uncovered("it lacks the signing key of window " + window));
+        Optional<Journal.Piece> opened = keys.open(archive, status, piece);
+        Uncovered.unless(
+            opened.isPresent() || keys.keyOf(archive, status, window).isPresent(),
+            "it lacks the signing key of window " + window);
         List<Event> events =
-            Journal.Piece.parse(piece.name(), piece.last(), piece.decrypt(key, keys.logId()))
-                .decoded();
+            opened.orElseThrow(() -> new InvalidException("no key opens it")).decoded();
         if (events.isEmpty()) {
           Uncovered.unless(
               machine.store().journal().origin().hasGivenUp(piece.name()),

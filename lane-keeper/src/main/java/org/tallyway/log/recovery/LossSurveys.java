@@ -1,36 +1,36 @@
 package org.tallyway.log.recovery;
 
-import org.tallyway.protocol.window.Windows;
-import java.util.TreeSet;
-import org.tallyway.client.log.SlotRun;
-import java.util.Set;
-import org.tallyway.runtime.http.SameRelease;
-import org.tallyway.runtime.rpc.RpcRequest;
-import org.tallyway.archive.pack.ObjectRepair;
-import java.util.Comparator;
-import org.tallyway.log.state.Command;
-import java.util.stream.Collectors;
-import java.util.Collections;
-import org.tallyway.archive.pack.Block;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.loss.Loss;
+import org.tallyway.archive.pack.Block;
+import org.tallyway.archive.pack.ObjectRepair;
 import org.tallyway.archive.window.LossSurvey;
 import org.tallyway.archive.window.LossSurvey.Step.Found;
+import org.tallyway.client.log.SlotRun;
+import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
 import org.tallyway.log.store.LaneStore;
+import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcPeer;
+import org.tallyway.runtime.rpc.RpcRequest;
 import org.tallyway.runtime.rpc.RpcResult;
 
 /**
@@ -51,8 +51,7 @@ final class LossSurveys {
     Set<Long> blocks() {
       return lines.stream()
           .flatMap(
-              line ->
-                  line instanceof Loss.WholeBlock(long slot) ? Stream.of(slot) : Stream.empty())
+              line -> line instanceof Loss.WholeBlock(long slot) ? Stream.of(slot) : Stream.empty())
           .collect(Collectors.toCollection(TreeSet::new));
     }
 
@@ -149,12 +148,15 @@ final class LossSurveys {
             .filter(line -> line instanceof Loss.ObjectEnd)
             .filter(end -> others.stream().allMatch(theirs -> theirs.contains(end)));
     Stream<Loss> slots =
-        Stream.concat(here.runs(false).stream(), all.stream().flatMap(its -> its.runs(true).stream()))
+        Stream.concat(
+                here.runs(false).stream(), all.stream().flatMap(its -> its.runs(true).stream()))
             .distinct()
             .sorted(Comparator.comparingLong(Loss.Slots::first))
             .map(Loss.class::cast);
     return new WriteOffs.Findings.Agreed(
-        Stream.of(links, ends, blocks.stream().<Loss>map(Loss.WholeBlock::new), slots).flatMap(part -> part).toList(),
+        Stream.of(links, ends, blocks.stream().<Loss>map(Loss.WholeBlock::new), slots)
+            .flatMap(part -> part)
+            .toList(),
         all.stream().anyMatch(Surveyed::watchWasSilent));
   }
 
@@ -258,7 +260,9 @@ final class LossSurveys {
             found =
                 Optional.of(
                     new Surveyed(
-                        lines, silent || watchWasSilent, store.archive().packed().saved().windows()));
+                        lines,
+                        silent || watchWasSilent,
+                        store.archive().packed().saved().windows()));
       }
     }
   }

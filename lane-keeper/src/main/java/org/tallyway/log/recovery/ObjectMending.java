@@ -1,23 +1,24 @@
 package org.tallyway.log.recovery;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import org.tallyway.archive.loss.WrittenOff;
-import java.util.Set;
-import java.util.Optional;
-import org.tallyway.archive.pack.ObjectRepair;
-import java.util.Map;
-import org.tallyway.archive.loss.Loss;
-import java.util.List;
-import org.tallyway.log.store.LaneStore;
-import org.tallyway.log.state.Lane;
-import java.util.HashMap;
-import org.tallyway.runtime.Halt;
-import java.time.Duration;
-import java.util.function.Consumer;
-import java.util.concurrent.CompletableFuture;
-import org.tallyway.archive.pack.BadObjects;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.tallyway.archive.loss.Loss;
+import org.tallyway.archive.loss.WrittenOff;
+import org.tallyway.archive.pack.BadObjects;
+import org.tallyway.archive.pack.ObjectRepair;
+import org.tallyway.log.state.Lane;
+import org.tallyway.log.store.LaneStore;
+import org.tallyway.runtime.Halt;
 
 /**
  * Repairs the objects of which no whole copy is left, one at a time, and so knows which blocks are

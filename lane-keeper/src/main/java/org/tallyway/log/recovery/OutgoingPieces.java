@@ -3,6 +3,7 @@ package org.tallyway.log.recovery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.tallyway.archive.Archive;
 import org.tallyway.archive.serve.HistoryRoutes;
 import org.tallyway.log.journal.Journal;
@@ -82,12 +83,24 @@ final class OutgoingPieces {
 
   /** A watch's copy of a piece in the clear, if this lane made it. */
   Optional<Journal.Piece> open(Archive archive, JournalPiece copy) {
+    return board.status().flatMap(status -> open(archive, status, copy));
+  }
+
+  /**
+   * A piece from after the last seal is under the key that was the next window's when it was
+   * copied, and a rotation changes that. So every key is tried, which the cipher makes safe.
+   */
+  Optional<Journal.Piece> open(Archive archive, Status status, JournalPiece copy) {
+    return Stream.concat(
+            keyOf(archive, status, copy.name().window()).stream(), operator.signingKeys().stream())
+        .flatMap(key -> open(copy, key).stream())
+        .findFirst();
+  }
+
+  private Optional<Journal.Piece> open(JournalPiece copy, SigningKey key) {
     try {
-      return board
-          .status()
-          .flatMap(status -> keyOf(archive, status, copy.name().window()))
-          .map(key -> Journal.Piece.parse(copy.name(), copy.last(), copy.decrypt(key, logId())));
-    } catch (InvalidException changed) {
+      return Optional.of(Journal.Piece.parse(copy.name(), copy.last(), copy.decrypt(key, logId())));
+    } catch (InvalidException notUnderThisKey) {
       return Optional.empty();
     }
   }

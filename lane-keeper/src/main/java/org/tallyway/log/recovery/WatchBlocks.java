@@ -1,20 +1,21 @@
 package org.tallyway.log.recovery;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import org.tallyway.protocol.window.Windows;
-import java.util.function.Supplier;
-import java.util.Set;
-import java.util.Optional;
-import org.tallyway.archive.pack.ObjectRepair;
-import java.util.Map;
+
 import java.util.List;
-import org.tallyway.log.store.LaneStore;
-import org.tallyway.archive.serve.HistoryApi;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.tallyway.protocol.wire.Bytes;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.tallyway.archive.pack.BlockSpan;
+import org.tallyway.archive.pack.ObjectRepair;
+import org.tallyway.archive.serve.HistoryApi;
 import org.tallyway.archive.window.BlockRefill;
+import org.tallyway.log.store.LaneStore;
+import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
 
 /** Asks the watches for the entries of one object's bad blocks. For one block at a time. */
 final class WatchBlocks implements ObjectRepair.Refill {
@@ -84,7 +85,8 @@ final class WatchBlocks implements ObjectRepair.Refill {
 
   /** Empty if the watch does not answer. */
   private CompletableFuture<Optional<List<Bytes>>> records(HistoryApi watch, BlockSpan block) {
-    Optional<List<Bytes>> held = Optional.ofNullable(pages.get(watch)).flatMap(its -> its.of(block));
+    Optional<List<Bytes>> held =
+        Optional.ofNullable(pages.get(watch)).flatMap(its -> its.of(block));
     if (held.isPresent() || silent.contains(watch)) {
       return completedFuture(held);
     }

@@ -1,6 +1,5 @@
 package org.tallyway.log.windows;
 
-import org.tallyway.protocol.board.Status;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.log.state.Lane;
+import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Wire;

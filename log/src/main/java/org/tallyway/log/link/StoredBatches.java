@@ -1,12 +1,10 @@
 package org.tallyway.log.link;
 
-import org.tallyway.protocol.merkle.Merkle;
-import java.util.stream.IntStream;
-import org.tallyway.protocol.wire.Bytes;
-import org.tallyway.archive.Archive;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import org.tallyway.archive.Archive;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.log.ids.Placement;
 import org.tallyway.log.state.LeafBatch;
@@ -14,8 +12,10 @@ import org.tallyway.log.state.Operator;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.archive.RawEntry;
 import org.tallyway.protocol.decision.Body;
+import org.tallyway.protocol.merkle.Merkle;
 import org.tallyway.protocol.receipt.Leaf;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 
 /** Signed batches, made again from the disk. Any thread may use it. */

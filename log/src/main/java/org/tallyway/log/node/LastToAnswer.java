@@ -1,20 +1,21 @@
 package org.tallyway.log.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import org.tallyway.client.watch.WatchCover;
-import java.util.OptionalLong;
-import java.util.Optional;
-import org.tallyway.runtime.NodeContext;
-import org.tallyway.log.LogCore;
-import java.util.concurrent.locks.LockSupport;
-import java.util.List;
+
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import org.tallyway.client.board.BoardApi;
+import java.util.concurrent.locks.LockSupport;
 import org.tallyway.archive.Archive;
-import org.tallyway.protocol.board.Status;
-import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.watch.WatchCover;
+import org.tallyway.log.LogCore;
 import org.tallyway.log.recovery.WriteOffs;
+import org.tallyway.protocol.board.Status;
+import org.tallyway.runtime.NodeContext;
+import org.tallyway.runtime.http.HttpClient;
 
 /**
  * Keeps a lane's last replicas running after SIGTERM for as long as no watch could answer demands

@@ -255,7 +255,8 @@ public record LostRefs(PayoutWorld world, Lane lane, Questions questions) {
                     .search()
                     .exactly(idsIn(held).filter(id -> !id.equals(follower.id())).toList())
                     .thenApply(rivals -> new LostShare(follower, lost.get(), held, rivals)))
-        .thenCompose(share -> give(questions, slot.lane(), share.order()).thenApply(share::verdict));
+        .thenCompose(
+            share -> give(questions, slot.lane(), share.order()).thenApply(share::verdict));
   }
 
   private static Optional<SlotId> lostOneIn(Decision follower, Link link, FoundIds found) {

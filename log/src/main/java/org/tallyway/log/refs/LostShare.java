@@ -1,21 +1,21 @@
 package org.tallyway.log.refs;
 
-import org.tallyway.log.ref.ReservedPart;
-import org.tallyway.log.ref.Reservations;
-import org.tallyway.log.ref.ReservationOrder;
-import org.tallyway.log.ref.RefVerdict;
-import org.tallyway.log.ref.RefRule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Payout;
+import org.tallyway.log.query.FoundIds;
+import org.tallyway.log.ref.Link;
+import org.tallyway.log.ref.RefRule;
+import org.tallyway.log.ref.RefVerdict;
+import org.tallyway.log.ref.ReservationOrder;
+import org.tallyway.log.ref.Reservations;
+import org.tallyway.log.ref.ReservedPart;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.spend.OutcomeRule;
-import java.util.Optional;
-import java.util.List;
-import org.tallyway.protocol.decision.Kind;
-import org.tallyway.log.query.FoundIds;
-import org.tallyway.client.log.DecisionResult;
-import org.tallyway.protocol.decision.Decision;
-import java.util.ArrayList;
-import org.tallyway.log.ref.Link;
 
 /**
  * What a resumed decision may take of the lost one that its {@code ref} names. The reservations
@@ -41,7 +41,8 @@ record LostShare(Decision follower, Payout lost, Reservations held, FoundIds riv
       if (rival == null) {
         unlogged.add(part.id());
       } else if (rival.outcome() != PaymentOutcome.UNKNOWN) {
-        long taken = hasFailed(rival) ? 0 : rival.decision().map(this::takenBy).orElse(part.minor());
+        long taken =
+            hasFailed(rival) ? 0 : rival.decision().map(this::takenBy).orElse(part.minor());
         if (taken < part.minor() || (taken > part.minor() && rival.outcome().isCarriedOut())) {
           corrected.add(new ReservedPart(part.id(), taken));
         }
@@ -83,10 +84,14 @@ record LostShare(Decision follower, Payout lost, Reservations held, FoundIds riv
   private long takenBy(Decision taker) {
     Optional<Decision> source = held.outline();
     if (taker.kind() == Kind.HOLD
-        || (taker.kind() == Kind.PAY && source.filter(its -> its.kind() != Kind.HOLD).isPresent())) {
+        || (taker.kind() == Kind.PAY
+            && source.filter(its -> its.kind() != Kind.HOLD).isPresent())) {
       return 0;
     }
-    return source.filter(its -> !its.currency().equals(taker.currency())).orElse(taker).amountMinor();
+    return source
+        .filter(its -> !its.currency().equals(taker.currency()))
+        .orElse(taker)
+        .amountMinor();
   }
 
   private List<ReservedPart> others(Reservations all) {

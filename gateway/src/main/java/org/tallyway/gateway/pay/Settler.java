@@ -10,10 +10,12 @@ import org.tallyway.gateway.bank.RecentRejections;
 import org.tallyway.ledgerapi.Grounds;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.PerShard;
+import org.tallyway.ledgerapi.Return;
 import org.tallyway.ledgerapi.Settlements;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Conveyor;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.spend.Settlement;
 
 /**
@@ -149,12 +151,26 @@ public final class Settler {
     shards.get(waiting.shard()).add(waiting);
   }
 
+  private List<Return> returnsWith(List<Waiting> batch) {
+    if (!SameRelease.isFinished()) {
+      return List.of();
+    }
+    return batch.stream()
+        .map(Waiting::settlement)
+        .filter(settlement -> settlement.ending() == Settlement.Ending.EXECUTED)
+        .map(settlement -> rejections.returnOf(settlement.slot()))
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
+  }
+
   private void send(int shard, List<Waiting> batch, Runnable returned) {
     ledger.settle(
         shard,
         new Settlements(
             batch.stream().map(Waiting::settlement).toList(),
-            batch.stream().map(Waiting::grounds).filter(Objects::nonNull).toList()),
+            batch.stream().map(Waiting::grounds).filter(Objects::nonNull).toList(),
+            returnsWith(batch)),
         recorded -> {
           returned.run();
           for (Waiting waiting : batch) {

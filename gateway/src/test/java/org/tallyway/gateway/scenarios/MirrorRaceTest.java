@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.gateway.PaymentReply;
 import org.tallyway.client.gateway.PaymentState;
@@ -44,6 +45,7 @@ import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;
 import org.tallyway.runtime.http.ResultSink;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.spend.Settlement;
 import org.tallyway.spend.SlotState;
@@ -112,6 +114,32 @@ class MirrorRaceTest {
     lines.get(0).answerAll(new HttpResult.Unknown("timed out"));
     side.runFor(Duration.ofSeconds(1));
     assertThat(outcome()).isEqualTo(PaymentOutcome.PAID);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"returned, 0, RETURNED", "paid, 1, PAID"})
+  void whatHasComeBackIsRecordedWithTheExecution(String word, long part, PaymentOutcome outcome) {
+    start();
+    lines.get(0).answerAll(answer(word, part));
+    side.pay(0, receipt);
+    side.runFor(Duration.ofSeconds(1));
+
+    assertThat(report()).isEqualTo(PaymentReport.of(outcome, part, ""));
+  }
+
+  @Test
+  void theLastReleasesLedgerIsSentNoReturnWithASettlement() {
+    SameRelease.usePrevious();
+    try {
+      start();
+      lines.get(0).answerAll(answer("returned", 0));
+      side.pay(0, receipt);
+      side.runFor(Duration.ofSeconds(1));
+
+      assertThat(outcome()).isEqualTo(PaymentOutcome.PAID);
+    } finally {
+      SameRelease.useNewest();
+    }
   }
 
   @Test

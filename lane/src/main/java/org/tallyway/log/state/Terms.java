@@ -1,5 +1,6 @@
 package org.tallyway.log.state;
 
+import java.util.Set;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -93,7 +94,10 @@ public final class Terms implements Wire {
     return plan.version() > stores.version() ? new Terms(banks, plan, settings) : this;
   }
 
-  public BankTerms of(String bank) {
+  /** Every bank that the lane has ever had. */
+public Set<String> banks() { return banks.keySet(); }
+
+public BankTerms of(String bank) {
     return banks.getOrDefault(bank, BankTerms.NONE);
   }
 

@@ -1,5 +1,6 @@
 package org.tallyway.log.dispatch;
 
+import org.tallyway.log.link.EarlierRefusals;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -33,8 +34,7 @@ public record Dispatch(
       Barring barring,
       Notes notes,
       AwaitedFacts awaited,
-      RefLookUp refs,
-      IntSupplier bulkRoom,
+      RefLookUp refs, EarlierRefusals refusals, IntSupplier bulkRoom,
       Metrics metrics) {
     Lane lane = barring.lane();
     var sweep = new StopSweep(world, lane, notes);
@@ -53,7 +53,7 @@ public record Dispatch(
     new LateFacts(leading, awaited).start();
     var errands = new Errands(leading, facts);
     var clearing = CurrentClearing.of(barring);
-    new BatchSender(world, clearing, open, notes).start();
+    new BatchSender(world, clearing, open, notes, refusals).start();
     new Canceller(world, lane).start(clearing);
     return new Dispatch(open, errands, sweep::notHeldBackBy);
   }

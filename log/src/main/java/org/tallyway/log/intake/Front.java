@@ -1,5 +1,6 @@
 package org.tallyway.log.intake;
 
+import org.tallyway.log.link.EarlierRefusals;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -52,8 +53,7 @@ public final class Front {
       Leaders leaders,
       LaneAnswers answers,
       RefLookUp refs,
-      FirstReceipts firstReceipts,
-      OpenPayouts open) {}
+      FirstReceipts firstReceipts, EarlierRefusals refusals, OpenPayouts open) {}
 
   private final PayoutWorld world;
   private final FileRoom fileRoom;
@@ -76,7 +76,7 @@ public final class Front {
             world.operator(),
             new Gate(lane, world.rules().clock()),
             parts.earlier(),
-            new Screening(parts.batches(), lower.refs().questions()),
+            new Screening(parts.batches(), lower.refs().questions()), lower.refusals(),
             new Sequencer(
                 lane,
                 lower.barring().keeper(),

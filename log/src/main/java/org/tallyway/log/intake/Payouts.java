@@ -1,5 +1,6 @@
 package org.tallyway.log.intake;
 
+import org.tallyway.log.link.EarlierRefusals;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -81,7 +82,7 @@ public final class Payouts {
             world.rules().clock(),
             leaders.loop());
     var fileRoom = new FileRoom(replicaLoop::nanoTime, lane.replica()::quorumDistance);
-    var dispatch = Dispatch.start(world, barring, notes, awaited, refs, fileRoom::rows, metrics);
+    var refusals = new EarlierRefusals(lane, parts.earlier(), replicaLoop); var dispatch = Dispatch.start(world, barring, notes, awaited, refs, refusals, fileRoom::rows, metrics);
     open = dispatch.open();
     forgotten = new ForgottenBatches(lane, world.loop());
     new BatchParking(world, lane, notes).serveOn(leaders);
@@ -117,7 +118,7 @@ public final class Payouts {
         "tallyway_log_payouts_in_hand",
         "Payouts on their way from this node to a bank.",
         open::size);
-    var lower = new Front.Lower(barring, leaders, answers, refs, firstReceipts, open);
+    var lower = new Front.Lower(barring, leaders, answers, refs, firstReceipts, refusals, open);
     front = new Front(world, parts, lower, fileRoom, metrics);
   }
 

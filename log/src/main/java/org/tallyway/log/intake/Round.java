@@ -1,5 +1,7 @@
 package org.tallyway.log.intake;
 
+import java.util.Optional;
+import org.tallyway.log.link.EarlierRefusals;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -52,8 +54,7 @@ final class Round {
       Operator operator,
       Gate gate,
       EarlierLanes earlier,
-      Screening screening,
-      Sequencer sequencer,
+      Screening screening, EarlierRefusals refusals, Sequencer sequencer,
       Departures departures,
       Repeats repeats) {}
 
@@ -128,12 +129,19 @@ final class Round {
     }
     withhold(
         take(rows, row -> verdict(row).hindrance().isPresent()),
-        terms,
-        row -> verdict(row).hindrance().orElseThrow());
+        terms, free -> refuse(free, terms, banks));
     sift(machine.store(), rows);
   }
 
-  private Encrypted encrypt(int row, Decision spelt) {
+  private void refuse(BitSet rows, Terms terms, Banks banks) {
+IntFunction<DecisionResult> why = row -> verdict(row).hindrance().orElseThrow();
+BitSet forTerms = take(rows, row -> Screening.isRefusedForTerms(verdict(row), terms, banks));
+answerEach(rows, why);
+after(world.refusals().note(forTerms.stream().mapToObj(row -> verdict(row).spelt()).toList(), terms),
+  noted -> answerEach(forTerms, noted ? why : row -> NoReceiptResults.noLeader(idOf(row))));
+}
+
+private Encrypted encrypt(int row, Decision spelt) {
     return Encrypted.of(
         spelt,
         ids.get(row),
@@ -164,6 +172,15 @@ final class Round {
       return;
     }
     int[] places = placesOf(rows);
+after(world.refusals().among(places.length, i -> Optional.of(verdict(places[i]).spelt())),
+  // Without the key for amounts, the command could not say that a row must wait.
+  found -> found.filter(refused -> refused.isEmpty() || world.lane().amountCipher().isPresent())
+    .ifPresentOrElse(refused -> offer(store, rows, lookedUp, refused), () -> answer(rows, NoReceiptResults::noLeader)));
+}
+
+/** {@code refusedEarlier} counts among the rows. */
+private void offer(LaneStore store, BitSet rows, Moment lookedUp, BitSet refusedEarlier) {
+int[] places = placesOf(rows);
     var bytes = new Rows(places.length);
     Stops stops = world.lane().machine().map(machine -> machine.clearing().stops()).orElse(null);
     if (stops == null) {
@@ -172,8 +189,7 @@ final class Round {
     }
 
     for (int row : places) {
-      bytes.add(
-          stops.cover(verdict(row).spelt(), world.gate().clock())
+      bytes.add(refusedEarlier.get(bytes.size()) || stops.cover(verdict(row).spelt(), world.gate().clock())
               ? encrypted(row).asStopped()
               : encrypted(row));
     }
@@ -190,8 +206,7 @@ final class Round {
             case Sequencer.Ending.Unfit(var sorted, Terms terms) -> {
               withhold(
                   take(rows, row -> sorted.shutOut().get(Arrays.binarySearch(places, row))),
-                  terms,
-                  row -> NoReceiptResults.fullBucket(idOf(row)));
+                  terms, free -> answer(free, NoReceiptResults::fullBucket));
               answer(
                   take(rows, row -> sorted.contested().get(Arrays.binarySearch(places, row))),
                   NoReceiptResults::overloaded);
@@ -264,7 +279,7 @@ final class Round {
    * Gives no slot: an id that has one keeps its receipt, and a free one is told why. A refusal is
    * given only by a lane that is current and whole, and still has these terms.
    */
-  private void withhold(BitSet rows, Terms terms, IntFunction<DecisionResult> why) {
+  private void withhold(BitSet rows, Terms terms, Consumer<BitSet> ifFree) {
     if (!rows.isEmpty()) {
       world
           .sequencer()
@@ -275,7 +290,7 @@ final class Round {
                       rows,
                       free ->
                           doubt.ifPresentOrElse(
-                              wait -> answer(free, wait), () -> answerEach(free, why))));
+                              wait -> answer(free, wait), () -> ifFree.accept(free))));
     }
   }
 

@@ -1,5 +1,6 @@
 package org.tallyway.log.intake;
 
+import org.tallyway.log.clearing.Amount;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ final class Rows {
   /** Of the last row. The first follows some other request in its command. */
   private @Nullable Origin origin;
 
-  private boolean inBatch;
+  private boolean needsAmounts;
   private Hash lastCommitment = Hash.ZERO;
 
   Rows(int expected) {
@@ -46,7 +47,7 @@ final class Rows {
     draft.encode(drafts);
     handling.encodeAfter(origin, handlings);
     origin = handling.origin();
-    inBatch |= !origin.batch().isEmpty();
+    needsAmounts |= !origin.batch().isEmpty() || row.amount().equals(Amount.STOPPED);
     row.amount().encode(amounts);
     tags.add(draft.tag());
     lastCommitment = draft.commitment();
@@ -68,9 +69,8 @@ final class Rows {
     return tags;
   }
 
-  boolean anyInBatch() {
-    return inBatch;
-  }
+  /** Whether any is in a batch, or must wait for a person. */
+boolean needsAmounts() { return needsAmounts; }
 
   Command.IssueTracked.Part asPart() {
     return new Command.IssueTracked.Part(size(), drafts, handlings, amounts, lastCommitment);

@@ -298,7 +298,7 @@ final class Sequencer {
         parts.add(submission.rows().asPart());
         marks.putAll(firstRow, submission.rows().marks());
         firstRow += submission.rows().size();
-        needsAmounts |= submission.rows().anyInBatch();
+        needsAmounts |= submission.rows().needsAmounts();
       }
       // A replica without a machine does not lead, so its command goes nowhere.
       long usableFrom =

@@ -113,6 +113,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [callers](callers.md) | Tokens that every lane merges, a lease from any leader, and a feed of orders. |
 | [stops](stops.md) | The leader marks a stopped worker's rows as over every limit, and the machine turns back rows that a newer stop has overtaken. |
 | [one-gate-for-stops](one-gate-for-stops.md) | The dispatcher and every answer ask one gate, and a search of the book takes back or names what had passed it. |
+| [ids-that-come-again](ids-that-come-again.md) | A refusal for a bank's terms leaves a mark, so its repeat waits for a person. The commands check JSON lines for twins. |
 | [late-orders-at-the-log](late-orders-at-the-log.md) | A node refuses what it held through a standstill, and a brake says which lifting its sender has seen. |
 | [limits-and-batches](limits-and-batches.md) | A lane clears each decision against its share of the limits, and a batch is closed, compared and approved. |
 | [freezes](freezes.md) | Why the ledger enforces a freeze, how shards inherit it, and why frozen payouts do not age. |

@@ -761,3 +761,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [late-order-undid-a-newer-one](late-order-undid-a-newer-one.md) | A late order at a gateway undid a newer one |
 | [new-leader-knew-no-gateways](new-leader-knew-no-gateways.md) | A new leader of the ledger let differing gateways send |
 | [return-told-before-it-was-counted](return-told-before-it-was-counted.md) | A return was told of, and then lost with no notice |
+| [json-id-in-other-capitals-is-paid-again](json-id-in-other-capitals-is-paid-again.md) | A JSON line in other capitals was paid again |
+| [refused-id-is-paid-after-its-terms-change](refused-id-is-paid-after-its-terms-change.md) | A refused wage was paid by its repeat after the terms changed |
+| [repeat-of-over-ref-reads-invalid](repeat-of-over-ref-reads-invalid.md) | The repeat of a decision over its `ref` read as cancelled |

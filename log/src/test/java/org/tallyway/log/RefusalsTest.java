@@ -1,22 +1,22 @@
 package org.tallyway.log;
 
-import org.tallyway.client.payout.Payout;
-import org.tallyway.client.brakes.BatchSums;
-import org.tallyway.log.book.Origin;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.tallyway.client.brakes.BatchSums;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.log.DecisionResult.Issued;
 import org.tallyway.client.log.DecisionResult.Refused;
+import org.tallyway.client.payout.Payout;
 import org.tallyway.client.payout.PayoutResult;
+import org.tallyway.log.book.Origin;
 import org.tallyway.log.state.BankStanding;
 import org.tallyway.log.state.Banks;
 import org.tallyway.protocol.crypto.Hash;
@@ -153,7 +153,9 @@ class RefusalsTest {
     assertThat(caller.decide(rig.node(0), to("x", ACCOUNT))).isEqualTo(before);
 
     give(rig.node(2), "(?:" + FORM + ")");
-    rig.run(1); assertThat(caller.decide(rig.node(0), to("y", ACCOUNT))).matches(RigEngine::isWithheld); assertThat(accountIn(caller.decide(rig.node(0), to("z", ACCOUNT)))).isEqualTo(ACCOUNT);
+    rig.run(1);
+    assertThat(caller.decide(rig.node(0), to("y", ACCOUNT))).matches(RigEngine::isWithheld);
+    assertThat(accountIn(caller.decide(rig.node(0), to("z", ACCOUNT)))).isEqualTo(ACCOUNT);
   }
 
   @Test
@@ -217,43 +219,50 @@ class RefusalsTest {
   }
 
   /** The engine has paid these another way, cancels nothing, and sends its whole file again. */
-@ParameterizedTest
-@CsvSource({"1, ''", "3, ''", "1, week", "3, week"})
-void whatWasRefusedForItsTermsWaitsForAPersonOnceTheyLetItIn(int lanes, String batch) {
-rig.nodes.forEach(node -> give(node, FORM));
-rig.run(1);
-List<Decision> file = new ArrayList<>();
-for (int i = 0; i < 8; i++) {
-  file.add(to("form-" + i, "A" + i));
-  file.add(Decision.of("bank-" + i, "w", Kind.PAY, 1, "EUR", "new", "A" + i, null, null, null));
-}
-assertThat(caller.decide(rig.node(1), file)).allMatch(Refused.class::isInstance);
-assertThat(caller.decide(rig.node(1), to("corrected", "A9"))).isInstanceOf(Refused.class);
-retire(rig.node(0));
-file.add(to("retired", ACCOUNT));
-assertThat(detail(caller.decide(rig.node(1), file.getLast()))).contains("retired");
+  @ParameterizedTest
+  @CsvSource({"1, ''", "3, ''", "1, week", "3, week"})
+  void whatWasRefusedForItsTermsWaitsForAPersonOnceTheyLetItIn(int lanes, String batch) {
+    rig.nodes.forEach(node -> give(node, FORM));
+    rig.run(1);
+    List<Decision> file = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      file.add(to("form-" + i, "A" + i));
+      file.add(Decision.of("bank-" + i, "w", Kind.PAY, 1, "EUR", "new", "A" + i, null, null, null));
+    }
+    assertThat(caller.decide(rig.node(1), file)).allMatch(Refused.class::isInstance);
+    assertThat(caller.decide(rig.node(1), to("corrected", "A9"))).isInstanceOf(Refused.class);
+    retire(rig.node(0));
+    file.add(to("retired", ACCOUNT));
+    assertThat(detail(caller.decide(rig.node(1), file.getLast()))).contains("retired");
 
-var wide = new BankKey(rig.bankKey.secret(), AccountForm.matching("[A-Za-z0-9_]+"));
-var opened = new Banks(Map.of(Rig.BANK, wide, "new", wide), Map.of(), Map.of(Rig.BANK, 1), false);
-rig.startLanes(lanes);
-rig.nodes.forEach(node -> node.operator.updateBanks(opened));
-if (lanes > 1) { rig.board.addLanes(lanes); }
-rig.replaceLeader(0);
-rig.run(8);
-var engine = new RigEngine(rig, rig.node(1));
-file.addAll(List.of(to("corrected", ACCOUNT), to("fresh", "A1")));
-engine.send(new Origin("engine", batch), file);
-if (!batch.isEmpty()) { engine.approve(batch, new BatchSums(file.size(), Map.of("EUR", (long) file.size()))); }
-rig.run(3);
+    var wide = new BankKey(rig.bankKey.secret(), AccountForm.matching("[A-Za-z0-9_]+"));
+    var opened =
+        new Banks(Map.of(Rig.BANK, wide, "new", wide), Map.of(), Map.of(Rig.BANK, 1), false);
+    rig.startLanes(lanes);
+    rig.nodes.forEach(node -> node.operator.updateBanks(opened));
+    if (lanes > 1) {
+      rig.board.addLanes(lanes);
+    }
+    rig.replaceLeader(0);
+    rig.run(8);
+    var engine = new RigEngine(rig, rig.node(1));
+    file.addAll(List.of(to("corrected", ACCOUNT), to("fresh", "A1")));
+    engine.send(new Origin("engine", batch), file);
+    if (!batch.isEmpty()) {
+      engine.approve(batch, new BatchSums(file.size(), Map.of("EUR", (long) file.size())));
+    }
+    rig.run(3);
 
-assertThat(engine.needingPerson()).extracting(Payout::id).containsExactlyInAnyOrderElementsOf(file.stream().limit(17).map(Decision::id).toList());
-assertThat(rig.gateway.paidSlots).hasSize(2);
-rig.clock.await(engine.lookUps().resume(List.of("form-0")));
-rig.run(3);
-assertThat(rig.gateway.paidSlots).hasSize(3);
-}
+    assertThat(engine.needingPerson())
+        .extracting(Payout::id)
+        .containsExactlyInAnyOrderElementsOf(file.stream().limit(17).map(Decision::id).toList());
+    assertThat(rig.gateway.paidSlots).hasSize(2);
+    rig.clock.await(engine.lookUps().resume(List.of("form-0")));
+    rig.run(3);
+    assertThat(rig.gateway.paidSlots).hasSize(3);
+  }
 
-private void give(RigNode node, String form) {
+  private void give(RigNode node, String form) {
     node.operator.updateBanks(
         Map.of(Rig.BANK, new BankKey(rig.bankKey.secret(), AccountForm.matching(form))));
   }

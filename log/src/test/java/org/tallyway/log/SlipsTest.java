@@ -70,7 +70,8 @@ class SlipsTest {
     Receipt after = receipt(ask(to("next", "1Nv0FGQ9RKHgCVdK")));
     assertThat(after.open().account()).isEqualTo("1Nv0FGQ9RKHgCVdK");
     assertThat(after.publicPart().leaf().tag()).isEqualTo(before.publicPart().leaf().tag());
-    assertThat(receipt(ask(to("new", "acct_1Nv0FGQ9RKHgCVdK"))).open().account())
+    assertThat(ask(to("new", "acct_1Nv0FGQ9RKHgCVdK"))).matches(RigEngine::isWithheld);
+    assertThat(receipt(ask(to("newer", "acct_1Nv0FGQ9RKHgCVdK"))).open().account())
         .isEqualTo("acct_1Nv0FGQ9RKHgCVdK");
     assertThat(((Refused) ask(to("short", "acct_1Nv0"))).detail()).contains("must match");
     assertThat(((Refused) ask(to("next", "1nv0FGQ9RKHgCVdK"))).reason())

@@ -50,7 +50,7 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
       names = "--exact-ids",
       order = 1,
       description =
-          "A program wrote this table and no spreadsheet has saved it, so take ids that one would change. With --cancel: bar an id even if it looks mistyped.")
+          "A program wrote this table and no spreadsheet has saved it, so take ids that one would change. With JSON lines: pay ids that differ only in spelling. With --cancel: bar an id even if it looks mistyped.")
   boolean exactIds;
 
   @Mixin DecimalMarkOption decimalMark = new DecimalMarkOption();
@@ -139,7 +139,7 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
           .run(screened(table == null ? format.apply(in) : TableIdCheck.rowByRow(table, exactIds)));
     }
     var log = new Endpoints.Service(target.urls(Role.LOG), target.token(Token.LOG));
-    try (var job = new Sending(log, trustSource(log))) {
+    try (var job = new Sending(log, trustSource(log), table == null && !exactIds)) {
       if (target.trustIfKnown().isPresent()) {
         // The client then reads the board while the first lines are parsed.
         var _ = job.connect(Duration.ZERO);
@@ -169,10 +169,22 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
     private final Function<Duration, Optional<Trust>> trustSource;
     private volatile Optional<TallywayClient> client = Optional.empty();
     private final Conflicts conflicts = new Conflicts(id -> queries().find(id));
+    private final Optional<TwinCheck> twins;
     private @Nullable Network network;
     private @Nullable PayoutQueries queries;
 
-    Sending(Endpoints.Service log, Function<Duration, Optional<Trust>> trustSource) {
+    Sending(
+        Endpoints.Service log,
+        Function<Duration, Optional<Trust>> trustSource,
+        boolean checksTwins) {
+      twins =
+          checksTwins
+              ? Optional.of(
+                  new TwinCheck(
+                      ids -> queries().loggedAmong(ids),
+                      rows -> queries().respeltAmong(rows),
+                      id -> queries().find(id)))
+              : Optional.empty();
       this.log = log;
       this.trustSource = trustSource;
     }
@@ -188,9 +200,22 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
           .thenCompose(
               connected ->
                   connected
-                      .map(
-                          ready -> DecisionsCommand.this.send(ready, decisions, patience, underWay))
+                      .map(ready -> send(ready, decisions, patience, underWay))
                       .orElseGet(() -> notSent(decisions.size(), underWay)));
+    }
+
+    private CompletableFuture<List<Outcome<R>>> send(
+        TallywayClient ready, List<Decision> decisions, Duration patience, Runnable underWay) {
+      TwinCheck.Sender<R> sender =
+          (rows, begun) -> DecisionsCommand.this.send(ready, rows, patience, begun);
+      return twins
+          .map(check -> check.send(decisions, patience, underWay, sender))
+          .orElseGet(() -> sender.send(decisions, underWay));
+    }
+
+    @Override
+    public Optional<ResultLine> refusalOf(Row.Send<Decision> row) {
+      return twins.flatMap(check -> check.refusalOf(row));
     }
 
     private Optional<TallywayClient> connect(Duration patience) {
@@ -252,7 +277,7 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
       return new ResavedRows(table, logged, conflicts);
     }
 
-    /** JSON lines seldom need a look-up, so the connection is made at the first. */
+    /** The connection is made at the first look-up. */
     private synchronized PayoutQueries queries() {
       if (queries == null) {
         network = new Network(() -> trustSource.apply(Duration.ZERO).orElseGet(target::trust));

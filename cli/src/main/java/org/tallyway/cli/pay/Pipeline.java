@@ -58,6 +58,11 @@ final class Pipeline<T, R> {
 
     ResultLine line(Row.Send<T> row, R result);
 
+    /** The line of a row that {@link #send} has itself refused. */
+    default Optional<ResultLine> refusalOf(Row.Send<T> row) {
+      return Optional.empty();
+    }
+
     /** What is printed of a line, whether it was sent or only passed through. */
     default String printed(String line) {
       return line;
@@ -256,7 +261,8 @@ final class Pipeline<T, R> {
     }
 
     private ResultLine lineOf(Row.Send<T> send, Outcome<R> outcome) {
-      return ResultLine.of(send, outcome, result -> job.line(send, result));
+      return job.refusalOf(send)
+          .orElseGet(() -> ResultLine.of(send, outcome, result -> job.line(send, result)));
     }
 
     boolean hasRivalOf(Decision decision) {

@@ -128,12 +128,12 @@ final class ResavedRows implements Rows<Decision> {
             line,
             id,
             id,
-            "An earlier decision for this worker or account, or a cancellation, had this id with other capitals, accents, dashes, marks or encoding, so it may be paid. Run the file as it first was, or see `tallyway search --worker`, before you pay under a new id. If this is another payment, send the row as a JSON line.")
+            "An earlier decision for this worker or account, or a cancellation, had this id with other capitals, accents, dashes, marks or encoding, so it may be paid. Run the file as it first was, or see `tallyway search --worker`, before you pay under a new id. If this is another payment, send the row as a JSON line, with --exact-ids.")
         : conflicts.refusal(
             line,
             id,
             twin,
-            "An earlier decision or cancellation has the id %s, which may be this one before the file was saved or edited. Any outcome is that decision's. Give that id to `tallyway payout --id` before you pay under a new one. If this is another payment, send the row as a JSON line."
+            "An earlier decision or cancellation has the id %s, which may be this one before the file was saved or edited. Any outcome is that decision's. Give that id to `tallyway payout --id` before you pay under a new one. If this is another payment, send the row as a JSON line, with --exact-ids."
                 .formatted(twin));
   }
 }

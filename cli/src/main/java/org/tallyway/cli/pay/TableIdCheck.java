@@ -97,7 +97,7 @@ final class TableIdCheck {
       throw new UnusableFileException(
           "nothing was issued, since a spreadsheet may have rounded the ids: line %s has %s, and no id has more than 15 digits before its last zeros"
               .formatted(refused.getFirst().line(), refused.getFirst().text()),
-          "Run the file as the program wrote it. If this is that file, send its rows as JSON lines.");
+          "Run the file as the program wrote it. If this is that file, send its rows as JSON lines, with --exact-ids.");
     }
   }
 

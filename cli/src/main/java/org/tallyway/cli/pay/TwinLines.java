@@ -44,7 +44,7 @@ final class TwinLines {
         .findFirst()
         .map(
             line ->
-                "line %s has this id in another spelling, so both may be one payment; delete the row that is not meant, or send them as JSON lines if they are two"
+                "line %s has this id in another spelling, so both may be one payment; delete the row that is not meant, or send them as JSON lines with --exact-ids if they are two"
                     .formatted(line))
         .map(detail -> new DecisionResult.Refused(id, DecisionResult.Refusal.INVALID, detail))
         .map(refusal -> new Row.Settled<>(ResultLine.of(row.line(), refusal)));

@@ -53,6 +53,15 @@ public final class IdMarks {
         .toList();
   }
 
+  /**
+   * Two decisions that share one of these have one id, in some spelling, for one worker or account.
+   */
+  public static List<String> ofPerson(String id, String worker, String account) {
+    return BareIds.of(id)
+        .flatMap(bare -> Stream.of(ofWorker(bare, worker), ofAccount(bare, account)))
+        .toList();
+  }
+
   /** Those of {@link #leftByDecision} by which another row would find it. */
   public static List<String> sharedBySpellings(String id, String worker, String account) {
     return isPlainlyRegular(id)

@@ -1,9 +1,9 @@
 package org.tallyway.log.state;
 
-import java.util.Set;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -95,9 +95,11 @@ public final class Terms implements Wire {
   }
 
   /** Every bank that the lane has ever had. */
-public Set<String> banks() { return banks.keySet(); }
+  public Set<String> banks() {
+    return banks.keySet();
+  }
 
-public BankTerms of(String bank) {
+  public BankTerms of(String bank) {
     return banks.getOrDefault(bank, BankTerms.NONE);
   }
 

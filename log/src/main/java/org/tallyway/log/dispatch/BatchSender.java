@@ -1,12 +1,10 @@
 package org.tallyway.log.dispatch;
 
-import java.util.stream.IntStream;
-import java.util.BitSet;
-import org.tallyway.log.link.EarlierRefusals;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +12,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.tallyway.archive.pack.NotFetched;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.BatchCounts.Unsent;
@@ -27,6 +26,7 @@ import org.tallyway.log.clearing.ClearingCommand.Release;
 import org.tallyway.log.clearing.Stops;
 import org.tallyway.log.control.BatchRounds;
 import org.tallyway.log.link.Delivered;
+import org.tallyway.log.link.EarlierRefusals;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.link.StoredReceipts;
@@ -46,7 +46,8 @@ final class BatchSender {
 
   /** A payout as the disk has it. One that is left to the backlog has nothing to pay. */
   private record Row(Optional<Payable> payable, Optional<Decision> decision, Release.Row release) {
-    Release.Row under(Stops stops, Calendar clock, boolean refusedEarlier) { return refusedEarlier || decision.filter(its -> stops.cover(its, clock)).isPresent()
+    Release.Row under(Stops stops, Calendar clock, boolean refusedEarlier) {
+      return refusedEarlier || decision.filter(its -> stops.cover(its, clock)).isPresent()
           ? new Release.Row(release.slot(), release.bank(), Amount.STOPPED, release.inHand())
           : release;
     }
@@ -63,7 +64,8 @@ final class BatchSender {
   private final PayoutWorld world;
   private final CurrentClearing clearing;
   private final OpenPayouts open;
-  private final Notes notes; private final EarlierRefusals refusals;
+  private final Notes notes;
+  private final EarlierRefusals refusals;
 
   private final Map<String, Move> moving = new HashMap<>();
   private CompletableFuture<Boolean> roomMade = new CompletableFuture<>();
@@ -71,7 +73,13 @@ final class BatchSender {
   private int untaken;
   private int unfinished;
 
-  BatchSender(PayoutWorld world, CurrentClearing clearing, OpenPayouts open, Notes notes, EarlierRefusals refusals) { this.refusals = refusals;
+  BatchSender(
+      PayoutWorld world,
+      CurrentClearing clearing,
+      OpenPayouts open,
+      Notes notes,
+      EarlierRefusals refusals) {
+    this.refusals = refusals;
     this.world = world;
     this.clearing = clearing;
     this.open = open;
@@ -153,18 +161,28 @@ final class BatchSender {
 
   /** Completes once there is room for the next step. */
   private CompletableFuture<?> release(BatchRounds.Due batch, List<Row> rows, Before before) {
-return refusals.among(rows.size(), i -> rows.get(i).decision)
- .thenCompose(refused -> refused.<CompletableFuture<?>>map(some -> release(batch, rows, before, some)).orElse(completedFuture(true)));
-}
+    return refusals
+        .among(rows.size(), i -> rows.get(i).decision)
+        .thenCompose(
+            refused ->
+                refused
+                    .<CompletableFuture<?>>map(some -> release(batch, rows, before, some))
+                    .orElse(completedFuture(true)));
+  }
 
-private CompletableFuture<?> release(BatchRounds.Due batch, List<Row> rows, Before before, BitSet refusedEarlier) { var cipher = clearing.lane().amountCipher();
+  private CompletableFuture<?> release(
+      BatchRounds.Due batch, List<Row> rows, Before before, BitSet refusedEarlier) {
+    var cipher = clearing.lane().amountCipher();
     if (rows.isEmpty() || cipher.isEmpty()) {
       return completedFuture(true);
     }
     long since = ageFrom(batch);
     List<Long> slots = rows.stream().map(row -> row.release.slot()).toList();
     List<Release.Row> judged =
-        IntStream.range(0, rows.size()).mapToObj(i -> rows.get(i).under(before.stops, world.rules().clock(), refusedEarlier.get(i))).toList();
+        IntStream.range(0, rows.size())
+            .mapToObj(
+                i -> rows.get(i).under(before.stops, world.rules().clock(), refusedEarlier.get(i)))
+            .toList();
     var release = Release.of(before.steps, since, judged, cipher.get());
     // What a limit stops is dated by the book's time, which stands still on a quiet lane.
     return notes

@@ -1,6 +1,5 @@
 package org.tallyway.log.dispatch;
 
-import org.tallyway.log.link.EarlierRefusals;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -9,6 +8,7 @@ import org.tallyway.client.brakes.Stop;
 import org.tallyway.log.brakes.CurrentClearing;
 import org.tallyway.log.lanes.Barring;
 import org.tallyway.log.link.AwaitedFacts;
+import org.tallyway.log.link.EarlierRefusals;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.link.StoredBatches;
@@ -34,7 +34,9 @@ public record Dispatch(
       Barring barring,
       Notes notes,
       AwaitedFacts awaited,
-      RefLookUp refs, EarlierRefusals refusals, IntSupplier bulkRoom,
+      RefLookUp refs,
+      EarlierRefusals refusals,
+      IntSupplier bulkRoom,
       Metrics metrics) {
     Lane lane = barring.lane();
     var sweep = new StopSweep(world, lane, notes);

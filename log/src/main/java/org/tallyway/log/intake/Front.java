@@ -1,6 +1,5 @@
 package org.tallyway.log.intake;
 
-import org.tallyway.log.link.EarlierRefusals;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -15,6 +14,7 @@ import org.tallyway.log.lanes.Barring;
 import org.tallyway.log.lanes.EarlierLanes;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
+import org.tallyway.log.link.EarlierRefusals;
 import org.tallyway.log.link.Gate;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.query.LaneAnswers;
@@ -53,7 +53,9 @@ public final class Front {
       Leaders leaders,
       LaneAnswers answers,
       RefLookUp refs,
-      FirstReceipts firstReceipts, EarlierRefusals refusals, OpenPayouts open) {}
+      FirstReceipts firstReceipts,
+      EarlierRefusals refusals,
+      OpenPayouts open) {}
 
   private final PayoutWorld world;
   private final FileRoom fileRoom;
@@ -76,7 +78,8 @@ public final class Front {
             world.operator(),
             new Gate(lane, world.rules().clock()),
             parts.earlier(),
-            new Screening(parts.batches(), lower.refs().questions()), lower.refusals(),
+            new Screening(parts.batches(), lower.refs().questions()),
+            lower.refusals(),
             new Sequencer(
                 lane,
                 lower.barring().keeper(),

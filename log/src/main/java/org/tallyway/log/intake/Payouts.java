@@ -1,6 +1,5 @@
 package org.tallyway.log.intake;
 
-import org.tallyway.log.link.EarlierRefusals;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +20,7 @@ import org.tallyway.log.lanes.Barring;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.link.AwaitedFacts;
+import org.tallyway.log.link.EarlierRefusals;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.PayoutWorld;
 import org.tallyway.log.query.Attention;
@@ -82,7 +82,9 @@ public final class Payouts {
             world.rules().clock(),
             leaders.loop());
     var fileRoom = new FileRoom(replicaLoop::nanoTime, lane.replica()::quorumDistance);
-    var refusals = new EarlierRefusals(lane, parts.earlier(), replicaLoop); var dispatch = Dispatch.start(world, barring, notes, awaited, refs, refusals, fileRoom::rows, metrics);
+    var refusals = new EarlierRefusals(lane, parts.earlier(), replicaLoop);
+    var dispatch =
+        Dispatch.start(world, barring, notes, awaited, refs, refusals, fileRoom::rows, metrics);
     open = dispatch.open();
     forgotten = new ForgottenBatches(lane, world.loop());
     new BatchParking(world, lane, notes).serveOn(leaders);

@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.Payout;
@@ -20,6 +22,7 @@ import org.tallyway.log.link.Purpose;
 import org.tallyway.log.query.FoundIds;
 import org.tallyway.log.ref.RefRule;
 import org.tallyway.log.ref.RefVerdict;
+import org.tallyway.log.refs.BarReasons;
 import org.tallyway.log.refs.FirstReceipts;
 import org.tallyway.log.refs.LaterRivals;
 import org.tallyway.log.refs.RefLookUp;
@@ -58,7 +61,9 @@ record RefCheck(
    * @param onceBarred replaces that once the id is barred
    */
   private record Plan(
-      boolean asksLane, Optional<DecisionResult> result, Optional<DecisionResult> onceBarred) {
+      boolean asksLane,
+      Optional<DecisionResult> result,
+      Optional<DecisionResult.Refused> onceBarred) {
     static final Plan PASS = new Plan(true, Optional.empty(), Optional.empty());
 
     static Plan answer(DecisionResult result) {
@@ -331,25 +336,62 @@ record RefCheck(
   private void pass(
       List<Decision> decisions, List<Plan> plans, Consumer<List<DecisionResult>> done) {
     List<Decision> asked = new ArrayList<>();
-    List<String> toBar = new ArrayList<>();
+    List<DecisionResult.Refused> toBar = new ArrayList<>();
     for (int i = 0; i < plans.size(); i++) {
       if (plans.get(i).asksLane()) {
         asked.add(decisions.get(i));
       } else if (plans.get(i).onceBarred().isPresent()) {
-        toBar.add(decisions.get(i).id());
+        toBar.add(plans.get(i).onceBarred().orElseThrow());
       }
     }
     CompletableFuture<Set<String>> bars =
         toBar.isEmpty()
             ? CompletableFuture.completedFuture(Set.of())
-            : refs.bar(toBar, PATIENCE_FOR_BARS).thenApplyAsync(barred -> barred, front);
+            : new BarReasons(refs)
+                .bar(toBar, PATIENCE_FOR_BARS)
+                .thenApplyAsync(barred -> barred, front);
     Consumer<List<DecisionResult>> answered =
-        results -> bars.thenAccept(barred -> done.accept(merge(plans, results, barred)));
+        results ->
+            bars.thenAccept(barred -> explainBars(decisions, merge(plans, results, barred), done));
     if (asked.isEmpty()) {
       answered.accept(List.of());
     } else {
       lanes.accept(asked, answered);
     }
+  }
+
+  /**
+   * A lane calls every bar a cancellation, and the refusal that made it may never have been heard.
+   */
+  private void explainBars(
+      List<Decision> decisions, List<DecisionResult> results, Consumer<List<DecisionResult>> done) {
+    Set<String> barred =
+        IntStream.range(0, results.size())
+            .filter(
+                i ->
+                    decisions.get(i).follows()
+                        && results.get(i).equals(NoReceiptResults.barred(decisions.get(i).id())))
+            .mapToObj(i -> decisions.get(i).id())
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (barred.isEmpty()) {
+      done.accept(results);
+      return;
+    }
+    new BarReasons(refs)
+        .of(List.copyOf(barred))
+        .thenAcceptAsync(
+            reasons ->
+                done.accept(
+                    results.stream()
+                        .map(
+                            result ->
+                                !barred.contains(result.id())
+                                    ? result
+                                    : reasons
+                                        .map(known -> known.getOrDefault(result.id(), result))
+                                        .orElse(NoReceiptResults.noLeader(result.id())))
+                        .toList()),
+            front);
   }
 
   private static List<DecisionResult> merge(
@@ -361,7 +403,10 @@ record RefCheck(
       results.add(
           result instanceof DecisionResult.Issued
               ? plan.result().orElse(result)
-              : plan.onceBarred().filter(refusal -> barred.contains(refusal.id())).orElse(result));
+              : plan.onceBarred()
+                  .filter(refusal -> barred.contains(refusal.id()))
+                  .map(DecisionResult.class::cast)
+                  .orElse(result));
     }
     return results;
   }

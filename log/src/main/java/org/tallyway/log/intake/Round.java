@@ -1,13 +1,12 @@
 package org.tallyway.log.intake;
 
-import java.util.Optional;
-import org.tallyway.log.link.EarlierRefusals;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +26,7 @@ import org.tallyway.log.ids.IdState;
 import org.tallyway.log.ids.Moment;
 import org.tallyway.log.ids.Placement;
 import org.tallyway.log.lanes.EarlierLanes;
+import org.tallyway.log.link.EarlierRefusals;
 import org.tallyway.log.link.Gate;
 import org.tallyway.log.state.Banks;
 import org.tallyway.log.state.Cession;
@@ -54,7 +54,9 @@ final class Round {
       Operator operator,
       Gate gate,
       EarlierLanes earlier,
-      Screening screening, EarlierRefusals refusals, Sequencer sequencer,
+      Screening screening,
+      EarlierRefusals refusals,
+      Sequencer sequencer,
       Departures departures,
       Repeats repeats) {}
 
@@ -129,19 +131,23 @@ final class Round {
     }
     withhold(
         take(rows, row -> verdict(row).hindrance().isPresent()),
-        terms, free -> refuse(free, terms, banks));
+        terms,
+        free -> refuse(free, terms, banks));
     sift(machine.store(), rows);
   }
 
   private void refuse(BitSet rows, Terms terms, Banks banks) {
-IntFunction<DecisionResult> why = row -> verdict(row).hindrance().orElseThrow();
-BitSet forTerms = take(rows, row -> Screening.isRefusedForTerms(verdict(row), terms, banks));
-answerEach(rows, why);
-after(world.refusals().note(forTerms.stream().mapToObj(row -> verdict(row).spelt()).toList(), terms),
-  noted -> answerEach(forTerms, noted ? why : row -> NoReceiptResults.noLeader(idOf(row))));
-}
+    IntFunction<DecisionResult> why = row -> verdict(row).hindrance().orElseThrow();
+    BitSet forTerms = take(rows, row -> Screening.isRefusedForTerms(verdict(row), terms, banks));
+    answerEach(rows, why);
+    after(
+        world
+            .refusals()
+            .note(forTerms.stream().mapToObj(row -> verdict(row).spelt()).toList(), terms),
+        noted -> answerEach(forTerms, noted ? why : row -> NoReceiptResults.noLeader(idOf(row))));
+  }
 
-private Encrypted encrypt(int row, Decision spelt) {
+  private Encrypted encrypt(int row, Decision spelt) {
     return Encrypted.of(
         spelt,
         ids.get(row),
@@ -172,15 +178,20 @@ private Encrypted encrypt(int row, Decision spelt) {
       return;
     }
     int[] places = placesOf(rows);
-after(world.refusals().among(places.length, i -> Optional.of(verdict(places[i]).spelt())),
-  // Without the key for amounts, the command could not say that a row must wait.
-  found -> found.filter(refused -> refused.isEmpty() || world.lane().amountCipher().isPresent())
-    .ifPresentOrElse(refused -> offer(store, rows, lookedUp, refused), () -> answer(rows, NoReceiptResults::noLeader)));
-}
+    after(
+        world.refusals().among(places.length, i -> Optional.of(verdict(places[i]).spelt())),
+        // Without the key for amounts, the command could not say that a row must wait.
+        found ->
+            found
+                .filter(refused -> refused.isEmpty() || world.lane().amountCipher().isPresent())
+                .ifPresentOrElse(
+                    refused -> offer(store, rows, lookedUp, refused),
+                    () -> answer(rows, NoReceiptResults::noLeader)));
+  }
 
-/** {@code refusedEarlier} counts among the rows. */
-private void offer(LaneStore store, BitSet rows, Moment lookedUp, BitSet refusedEarlier) {
-int[] places = placesOf(rows);
+  /** {@code refusedEarlier} counts among the rows. */
+  private void offer(LaneStore store, BitSet rows, Moment lookedUp, BitSet refusedEarlier) {
+    int[] places = placesOf(rows);
     var bytes = new Rows(places.length);
     Stops stops = world.lane().machine().map(machine -> machine.clearing().stops()).orElse(null);
     if (stops == null) {
@@ -189,7 +200,9 @@ int[] places = placesOf(rows);
     }
 
     for (int row : places) {
-      bytes.add(refusedEarlier.get(bytes.size()) || stops.cover(verdict(row).spelt(), world.gate().clock())
+      bytes.add(
+          refusedEarlier.get(bytes.size())
+                  || stops.cover(verdict(row).spelt(), world.gate().clock())
               ? encrypted(row).asStopped()
               : encrypted(row));
     }
@@ -206,7 +219,8 @@ int[] places = placesOf(rows);
             case Sequencer.Ending.Unfit(var sorted, Terms terms) -> {
               withhold(
                   take(rows, row -> sorted.shutOut().get(Arrays.binarySearch(places, row))),
-                  terms, free -> answer(free, NoReceiptResults::fullBucket));
+                  terms,
+                  free -> answer(free, NoReceiptResults::fullBucket));
               answer(
                   take(rows, row -> sorted.contested().get(Arrays.binarySearch(places, row))),
                   NoReceiptResults::overloaded);

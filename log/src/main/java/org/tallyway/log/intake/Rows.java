@@ -1,11 +1,11 @@
 package org.tallyway.log.intake;
 
-import org.tallyway.log.clearing.Amount;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.log.book.Handling;
 import org.tallyway.log.book.Origin;
+import org.tallyway.log.clearing.Amount;
 import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.RowMarks;
 import org.tallyway.log.state.Command;
@@ -70,7 +70,9 @@ final class Rows {
   }
 
   /** Whether any is in a batch, or must wait for a person. */
-boolean needsAmounts() { return needsAmounts; }
+  boolean needsAmounts() {
+    return needsAmounts;
+  }
 
   Command.IssueTracked.Part asPart() {
     return new Command.IssueTracked.Part(size(), drafts, handlings, amounts, lastCommitment);

@@ -104,15 +104,21 @@ final class Screening {
   }
 
   /** Whether it is refused, and other terms of its bank could let it in. */
-static boolean isRefusedForTerms(Verdict verdict, Terms all, Banks banks) {
-if (verdict.hindrance().filter(DecisionResult.Refused.class::isInstance).isEmpty()) { return false; }
-Decision spelt = verdict.spelt();
-BankTerms terms = all.of(spelt.bank());
-AccountForm form = banks.formUnder(terms);
-return banks.key(spelt.bank()).isEmpty() || terms.isRetired() || form.faultOf(spelt.account()).filter(fault -> Slips.in(spelt, form).equals(Optional.of(fault))).isPresent();
-}
+  static boolean isRefusedForTerms(Verdict verdict, Terms all, Banks banks) {
+    if (verdict.hindrance().filter(DecisionResult.Refused.class::isInstance).isEmpty()) {
+      return false;
+    }
+    Decision spelt = verdict.spelt();
+    BankTerms terms = all.of(spelt.bank());
+    AccountForm form = banks.formUnder(terms);
+    return banks.key(spelt.bank()).isEmpty()
+        || terms.isRetired()
+        || form.faultOf(spelt.account())
+            .filter(fault -> Slips.in(spelt, form).equals(Optional.of(fault)))
+            .isPresent();
+  }
 
-private static Optional<DecisionResult> hindrance(Decision spelt, BankTerms terms, Banks banks) {
+  private static Optional<DecisionResult> hindrance(Decision spelt, BankTerms terms, Banks banks) {
     String id = spelt.id();
     Optional<BankKey> key = banks.key(spelt.bank());
     if (key.isEmpty()) {

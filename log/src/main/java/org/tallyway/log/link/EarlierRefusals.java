@@ -1,36 +1,38 @@
 package org.tallyway.log.link;
 
-import org.tallyway.protocol.decision.Decision;
-import org.tallyway.log.ids.Unmarked;
-import org.tallyway.log.ids.StoredIds;
-import org.tallyway.log.ids.IdState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.tallyway.log.ids.IdKey;
-import org.tallyway.protocol.crypto.Hash;
-import org.tallyway.protocol.wire.Bytes;
-import org.tallyway.protocol.wire.Encoder;
-import org.tallyway.protocol.wire.Decoder;
-import org.tallyway.protocol.wire.Wire;
-import org.tallyway.runtime.store.Settings;
-import org.tallyway.runtime.Loop;
+import org.tallyway.log.ids.IdState;
+import org.tallyway.log.ids.StoredIds;
+import org.tallyway.log.ids.Unmarked;
 import org.tallyway.log.lanes.EarlierLanes;
-import org.tallyway.log.state.Command;
 import org.tallyway.log.state.BankTerms;
+import org.tallyway.log.state.Command;
+import org.tallyway.log.state.Lane;
+import org.tallyway.log.state.LaneMachine;
 import org.tallyway.log.state.Terms;
 import org.tallyway.log.store.LaneStore;
-import org.tallyway.log.state.LaneMachine;
-import org.tallyway.log.state.Lane;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.function.IntFunction;
-import java.util.concurrent.CompletableFuture;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.Set;
-import java.util.Optional;
-import java.util.List;
-import java.util.BitSet;
-import java.util.ArrayList;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import org.tallyway.protocol.crypto.Hash;
+import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.wire.Bytes;
+import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.Wire;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.store.Settings;
+
 /**
  * Remembers the decisions that were refused for their banks' terms. The wage may have been paid
  * another way since, so a repeat that later terms let in waits for a person
@@ -42,14 +44,17 @@ public final class EarlierRefusals {
   /** Callers choose the names of unknown banks, so those share a bounded number of settings. */
   private static final int GROUPS_OF_UNKNOWN = 64;
 
-  /** Some terms under which a bank has refused something. Only once they change is a row looked up. */
+  /**
+   * Some terms under which a bank has refused something. Only once they change is a row looked up.
+   */
   private record Under(String bank, int turn, int forms) implements Wire {
     static Under of(String bank, BankTerms terms) {
       return new Under(terms.isListed() ? bank : groupOf(bank), terms.turn(), terms.forms().size());
     }
 
     static Under decode(Decoder in) {
-      return new Under(in.text(in.remaining()), in.number(Integer.MAX_VALUE), in.number(Integer.MAX_VALUE));
+      return new Under(
+          in.text(in.remaining()), in.number(Integer.MAX_VALUE), in.number(Integer.MAX_VALUE));
     }
 
     @Override
@@ -62,7 +67,9 @@ public final class EarlierRefusals {
     }
   }
 
-  /** @param outdated the banks, and groups of unknown ones, that have refused under other terms */
+  /**
+   * @param outdated the banks, and groups of unknown ones, that have refused under other terms
+   */
   private record Read(Terms from, Set<String> outdated) {}
 
   private final Lane lane;
@@ -80,7 +87,8 @@ public final class EarlierRefusals {
    * The places of the rows that were refused so, or empty if this replica cannot tell. It never
    * fails, and is complete on return unless a row's bank has changed its terms after a refusal.
    */
-  public CompletableFuture<Optional<BitSet>> among(int count, IntFunction<Optional<Decision>> rows) {
+  public CompletableFuture<Optional<BitSet>> among(
+      int count, IntFunction<Optional<Decision>> rows) {
     LaneMachine machine = lane.machine().orElse(null);
     if (machine == null) {
       return completedFuture(Optional.empty());
@@ -89,17 +97,23 @@ public final class EarlierRefusals {
     SortedMap<Integer, Hash> sought = new TreeMap<>();
     for (int i = 0; i < count && !outdated.isEmpty(); i++) {
       int place = i;
-      rows.apply(i).filter(row -> outdated.contains(row.bank()) || outdated.contains(groupOf(row.bank()))).ifPresent(row -> sought.put(place, markOf(row)));
+      rows.apply(i)
+          .filter(row -> outdated.contains(row.bank()) || outdated.contains(groupOf(row.bank())))
+          .ifPresent(row -> sought.put(place, markOf(row)));
     }
     if (sought.isEmpty()) {
       return completedFuture(Optional.of(new BitSet(0)));
     }
     List<Integer> places = List.copyOf(sought.keySet());
-    return held(machine.store(), List.copyOf(sought.values())).thenApply(found -> found.map(marked -> {
-      var refused = new BitSet();
-      marked.stream().forEach(i -> refused.set(places.get(i)));
-      return refused;
-    }));
+    return held(machine.store(), List.copyOf(sought.values()))
+        .thenApply(
+            found ->
+                found.map(
+                    marked -> {
+                      var refused = new BitSet();
+                      marked.stream().forEach(i -> refused.set(places.get(i)));
+                      return refused;
+                    }));
   }
 
   /** Says whether the lane has recorded that these terms refuse the rows. It never fails. */
@@ -108,66 +122,107 @@ public final class EarlierRefusals {
     if (rows.isEmpty() || machine == null) {
       return completedFuture(rows.isEmpty());
     }
-    Settings flags = rows.stream().map(row -> Under.of(row.bank(), terms.of(row.bank()))).distinct().map(Under::asSetting).reduce(Settings.NONE, Settings::with);
+    Settings flags =
+        rows.stream()
+            .map(row -> Under.of(row.bank(), terms.of(row.bank())))
+            .distinct()
+            .map(Under::asSetting)
+            .reduce(Settings.NONE, Settings::with);
     List<Hash> marks = rows.stream().map(EarlierRefusals::markOf).distinct().toList();
-    return held(machine.store(), marks).thenComposeAsync(found -> {
-      BitSet has = found.orElseGet(BitSet::new);
-      List<IdKey> news = IntStream.range(0, marks.size()).filter(i -> !has.get(i)).mapToObj(i -> IdKey.of(marks.get(i))).toList();
-      List<byte[]> commands = new ArrayList<>();
-      if (!machine.terms().settings().covers(flags)) {
-        commands.add(new Command.Agree(Terms.NONE.with(flags)).toBytes());
-      }
-      if (!news.isEmpty()) {
-        commands.add(new Command.Mark(news, Unmarked.ALL).toBytes());
-      }
-      return commands.isEmpty() ? completedFuture(true) : lane.submitInOrder(commands);
-    }, replicaLoop);
+    return held(machine.store(), marks)
+        .thenComposeAsync(
+            found -> {
+              BitSet has = found.orElseGet(BitSet::new);
+              List<IdKey> news =
+                  IntStream.range(0, marks.size())
+                      .filter(i -> !has.get(i))
+                      .mapToObj(i -> IdKey.of(marks.get(i)))
+                      .toList();
+              List<byte[]> commands = new ArrayList<>();
+              if (!machine.terms().settings().covers(flags)) {
+                commands.add(new Command.Agree(Terms.NONE.with(flags)).toBytes());
+              }
+              if (!news.isEmpty()) {
+                commands.add(new Command.Mark(news, Unmarked.ALL).toBytes());
+              }
+              return commands.isEmpty() ? completedFuture(true) : lane.submitInOrder(commands);
+            },
+            replicaLoop);
   }
 
   @SuppressWarnings("ReferenceEquality") // Asked for each round, and news makes a new one.
   private Set<String> outdatedIn(Terms terms) {
     Read last = read;
     if (last.from() != terms) {
-      last = new Read(terms, terms.settings().under(PREFIX).values(Under::decode).stream()
-        .filter(then -> then.turn() == 0
-            ? terms.banks().stream().map(EarlierRefusals::groupOf).anyMatch(then.bank()::equals)
-            : !then.equals(Under.of(then.bank(), terms.of(then.bank()))))
-        .map(Under::bank).collect(Collectors.toSet()));
+      last =
+          new Read(
+              terms,
+              terms.settings().under(PREFIX).values(Under::decode).stream()
+                  .filter(
+                      then ->
+                          then.turn() == 0
+                              ? terms.banks().stream()
+                                  .map(EarlierRefusals::groupOf)
+                                  .anyMatch(then.bank()::equals)
+                              : !then.equals(Under.of(then.bank(), terms.of(then.bank()))))
+                  .map(Under::bank)
+                  .collect(Collectors.toSet()));
       read = last;
     }
     return last.outdated();
   }
 
   private CompletableFuture<Optional<BitSet>> held(LaneStore store, List<Hash> marks) {
-    return earlier.claimsOn(marks).thenCombine(heldHere(store, marks.stream().map(IdKey::of).toList()),
-      (claims, own) -> claims.flatMap(lanes -> own.map(found -> {
-        IntStream.range(0, marks.size()).filter(i -> lanes.get(i).isPresent()).forEach(found::set);
-        return found;
-      })));
+    return earlier
+        .claimsOn(marks)
+        .thenCombine(
+            heldHere(store, marks.stream().map(IdKey::of).toList()),
+            (claims, own) ->
+                claims.flatMap(
+                    lanes ->
+                        own.map(
+                            found -> {
+                              IntStream.range(0, marks.size())
+                                  .filter(i -> lanes.get(i).isPresent())
+                                  .forEach(found::set);
+                              return found;
+                            })));
   }
 
   private static CompletableFuture<Optional<BitSet>> heldHere(LaneStore store, List<IdKey> marks) {
     StoredIds ids = store.ids();
-    return ids.sift(marks, store.fetchers()).thenCompose(sifted -> {
-      List<Integer> suspects = sifted.suspects().stream().boxed().toList();
-      var found = new BitSet();
-      return suspects.isEmpty() ? completedFuture(Optional.of(found)) :
-        completedFuture(suspects.stream().map(marks::get).toList())
-          .thenComposeAsync(keys -> ids.statesOf(keys, ids.completeBelow()), store.fetchers())
-          .thenApply(read -> read.map(states -> {
-            IntStream.range(0, states.size()).filter(i -> states.get(i) != IdState.Unplaced.FREE).forEach(i -> found.set(suspects.get(i)));
-            return found;
-          }));
-    });
+    return ids.sift(marks, store.fetchers())
+        .thenCompose(
+            sifted -> {
+              List<Integer> suspects = sifted.suspects().stream().boxed().toList();
+              var found = new BitSet();
+              return suspects.isEmpty()
+                  ? completedFuture(Optional.of(found))
+                  : completedFuture(suspects.stream().map(marks::get).toList())
+                      .thenComposeAsync(
+                          keys -> ids.statesOf(keys, ids.completeBelow()), store.fetchers())
+                      .thenApply(
+                          read ->
+                              read.map(
+                                  states -> {
+                                    IntStream.range(0, states.size())
+                                        .filter(i -> states.get(i) != IdState.Unplaced.FREE)
+                                        .forEach(i -> found.set(suspects.get(i)));
+                                    return found;
+                                  }));
+            });
   }
 
   /**
-   * A decision with another account or bank has been corrected, and has another mark. The words that
-   * choose a lane are the id's own, so a mark goes to an added lane with its id. This is stored.
+   * A decision with another account or bank has been corrected, and has another mark. The words
+   * that choose a lane are the id's own, so a mark goes to an added lane with its id. This is
+   * stored.
    */
   private static Hash markOf(Decision row) {
     Hash id = Decision.hashOfId(row.id());
-    String name = String.join("\n", "refused", row.id(), row.bank(), Decision.canonicalAccount(row.account()));
+    String name =
+        String.join(
+            "\n", "refused", row.id(), row.bank(), Decision.canonicalAccount(row.account()));
     return new Hash(Decision.hashOfId(name).w0(), id.w1(), id.w2(), id.w3());
   }
 

@@ -78,6 +78,10 @@ final class StandInGateway {
   boolean takesNoPayments;
   boolean takesNoQuestions;
   boolean takesNoParking;
+
+  /** As while no watch runs: orders take effect, and read as unknown. */
+  boolean confirmsNoParking;
+
   boolean takesNoCancellations;
 
   /** As at a bank with keys, whose "not found" ends no doubt. */
@@ -248,7 +252,11 @@ final class StandInGateway {
           }
           PaymentReport report = report(slot);
           out.writeStartObject();
-          ReportJson.writeFields(out, refused ? PaymentReport.UNKNOWN : report);
+          ReportJson.writeFields(
+              out,
+              refused || (confirmsNoParking && request.path().matches(".*(park|recall|take-back)"))
+                  ? PaymentReport.UNKNOWN
+                  : report);
           out.writeEndObject();
         });
   }

@@ -173,6 +173,19 @@ class StopGateTest {
   }
 
   @Test
+  void aWageLeavesItsFileThoughNoWatchConfirmsThat() {
+    begin(1);
+    bank = Bank.FILES_IT;
+    send(row("wage", THIEF, Kind.PAY, 100, null), "");
+    rig.run(1);
+    rig.gateway.confirmsNoParking = true;
+
+    assertThat(stopTheThief().list("payouts", each -> each.text("outcome")))
+        .containsExactly("unknown");
+    assertThat(rig.gateway.inUnfetchedFile).isEmpty();
+  }
+
+  @Test
   void besideTheLastReleaseAStopHoldsWithNoNewNote() {
     SameRelease.usePrevious();
     try {

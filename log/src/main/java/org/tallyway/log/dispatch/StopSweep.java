@@ -68,6 +68,9 @@ final class StopSweep {
     /** Whether the ledger grants the log nothing more for it, and lets it leave in no file. */
     boolean secured;
 
+    /** Whether the book has it as sent. */
+    boolean hasGoneOut;
+
     /** The ledger's last word, once it has been asked. */
     Optional<PaymentOutcome> heard = Optional.empty();
 
@@ -283,6 +286,7 @@ final class StopSweep {
       open.add(payout);
       if (had.asked() && !had.cancelling()) {
         sent.add(payout);
+        payout.hasGoneOut = had.hasGoneOut();
         if (SameRelease.isFinished() ? !had.heldBack() : !had.stopped()) {
           payout.secured = false;
           bars.add(new Note(payout.slot, barring()));
@@ -316,7 +320,7 @@ final class StopSweep {
             parked -> {
               List<Caught> held =
                   IntStream.range(0, payouts.size())
-                      .filter(i -> isHeld(parked.get(i).outcome()))
+                      .filter(i -> mayBeInFile(payouts.get(i), parked.get(i).outcome()))
                       .mapToObj(payouts::get)
                       .toList();
               return ask(world.gateways()::takeBack, held)
@@ -327,15 +331,18 @@ final class StopSweep {
                               parked.get(i).outcome() != PaymentOutcome.UNKNOWN;
                         }
                         for (int i = 0; i < held.size(); i++) {
-                          held.get(i).secured = wanted.get(i).outcome() != PaymentOutcome.UNKNOWN;
+                          held.get(i).secured &= wanted.get(i).outcome() != PaymentOutcome.UNKNOWN;
                         }
                         return payouts.isEmpty() || payouts.stream().anyMatch(each -> each.secured);
                       });
             });
   }
 
-  private static boolean isHeld(PaymentOutcome outcome) {
-    return outcome == PaymentOutcome.AT_BANK || outcome == PaymentOutcome.IN_DOUBT;
+  /** While no watch can confirm an order, the ledger obeys it and answers "unknown". */
+  private static boolean mayBeInFile(Caught payout, PaymentOutcome word) {
+    return word == PaymentOutcome.AT_BANK
+        || word == PaymentOutcome.IN_DOUBT
+        || (word == PaymentOutcome.UNKNOWN && payout.hasGoneOut);
   }
 
   private CompletableFuture<Boolean> list(

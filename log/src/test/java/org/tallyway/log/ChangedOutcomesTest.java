@@ -584,7 +584,7 @@ class ChangedOutcomesTest {
     old.undo("wage");
     assertThat(old.listed()).containsExactly("back over_ref");
 
-    old.rig.clock.await(old.engine().lookUps().resumeAsSeen(old.engine().lookUp("back")));
+    old.resumeAsSeen("back");
     old.report("wage", PaymentReport.of(PaymentOutcome.PAID, 10, ""));
     assertThat(old.listed()).isEmpty();
   }

@@ -177,7 +177,7 @@ class RefModelTest {
       if (isListed(item, listed)) {
         story.add("resumed " + item.id());
         item.resumed = true;
-        log.resume(item.id());
+        log.resumeAsSeen(item.id());
       }
     }
     items.stream().filter(item -> item.back > 0).forEach(item -> report(item, item.back, "AC04"));

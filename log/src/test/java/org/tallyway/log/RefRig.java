@@ -125,6 +125,11 @@ final class RefRig {
     rig.clock.await(engine().lookUps().resume(List.of(ids)));
   }
 
+  /** As a person must for a listing that is not the payout's first. */
+  void resumeAsSeen(String id) {
+    rig.clock.await(engine().lookUps().resumeAsSeen(engine().lookUp(id)));
+  }
+
   /** Each id with its reason, sorted, once the log has had time to review them. */
   List<String> listed() {
     rig.run(8);

@@ -90,6 +90,10 @@ public sealed interface Loss extends Wire {
   record Remade(long firstWindow, long endWindow, Hash former, Hash hash) implements Loss {
     private static final int KIND = 9;
 
+    public Remade {
+      InvalidException.require(firstWindow <= endWindow, "an object ends before it begins");
+    }
+
     @Override
     public void encode(Encoder out) {
       out.u8(KIND).number(firstWindow).number(endWindow).put(former).put(hash);

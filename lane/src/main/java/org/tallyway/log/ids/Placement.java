@@ -3,6 +3,7 @@ package org.tallyway.log.ids;
 import org.tallyway.protocol.receipt.BatchHeader;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Encoder;
+import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.protocol.wire.Wire;
 
 /**
@@ -12,8 +13,11 @@ import org.tallyway.protocol.wire.Wire;
  */
 public record Placement(long batchStart, int batchSize, int position) implements IdState, Wire {
   public static Placement decode(Decoder in) {
-    return new Placement(
-        in.number(), in.number(BatchHeader.MAX_COUNT), in.number(BatchHeader.MAX_COUNT - 1));
+    var read =
+        new Placement(
+            in.number(), in.number(BatchHeader.MAX_COUNT), in.number(BatchHeader.MAX_COUNT - 1));
+    InvalidException.require(read.slot() <= Decoder.MAX_NUMBER, "there is no such slot");
+    return read;
   }
 
   @Override

@@ -62,5 +62,5 @@ The cut took one of two watches and three of the board's seven nodes. So every g
 That rule guards against a rollback, and stays. [The manual](../docs/operating/payment-side.md) now asks for a watch in each site.
 
 Both groups have leaders after 0.41 s, and the first claim reaches the new ledger at 0.77 s. The rest was not taken apart. The lead returns to the engine's site 3 to 5 s after the cut has healed, and that stalls less than the cut did.
-In one simulated run the healing itself stalled for 2.2 s, which an unrelated change of timing brought out. By reading, the returning gateway still takes its bank for down, and that sends a cash-out to the backlog. This was not confirmed.
+In one simulated run the healing itself stalled for 2.2 s, which an unrelated change of timing brought out. The returning gateway [still took its bank for down](bugs/returning-gateway-sends-cash-outs-to-the-backlog.md).
 After a power cut a far replica may still win, and hand over to a second cold leader 2 s later. That was not changed.

@@ -764,3 +764,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [json-id-in-other-capitals-is-paid-again](json-id-in-other-capitals-is-paid-again.md) | A JSON line in other capitals was paid again |
 | [refused-id-is-paid-after-its-terms-change](refused-id-is-paid-after-its-terms-change.md) | A refused wage was paid by its repeat after the terms changed |
 | [repeat-of-over-ref-reads-invalid](repeat-of-over-ref-reads-invalid.md) | The repeat of a decision over its `ref` read as cancelled |
+| [returning-gateway-sends-cash-outs-to-the-backlog](returning-gateway-sends-cash-outs-to-the-backlog.md) | A gateway that came back from a cut sent cash-outs to the backlog |
+| [slow-stripe-got-no-claw-back](slow-stripe-got-no-claw-back.md) | A Stripe that took 3 s to answer never got a claw-back |
+| [stripe-reread-every-claw-back](stripe-reread-every-claw-back.md) | Each start of a gateway read every claw-back of 30 days again at Stripe |

@@ -10,10 +10,14 @@ final class BankRoom {
   /** A gateway that has called a bank down is the last choice for it for this long. */
   private static final long DOWN_FOR_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** So long a bank's answer shows that this gateway reaches it. */
+  private static final long WORKS_FOR_NANOS = Duration.ofSeconds(3).toNanos();
+
   final String bank;
   private int reported = FIRST_ROOM;
   private boolean down;
   private long downAt;
+  private long workedAt;
 
   /** Whether it has refused a row as {@code wrong_bank}, and has paid none since. */
   boolean unserved;
@@ -29,6 +33,7 @@ final class BankRoom {
   BankRoom(String bank, long now) {
     this.bank = bank;
     activeAt = now;
+    workedAt = now - WORKS_FOR_NANOS;
   }
 
   int room() {
@@ -62,8 +67,13 @@ final class BankRoom {
     return down && now - downAt < DOWN_FOR_NANOS;
   }
 
+  boolean hasLatelyWorked(long now) {
+    return !down && !unserved && now - workedAt < WORKS_FOR_NANOS;
+  }
+
   /** The bank has answered for a transfer. */
-  void works() {
+  void works(long now) {
+    workedAt = now;
     down = false;
     unserved = false;
   }

@@ -290,8 +290,9 @@ final class FrameRequest implements FrameAnswer.Listener {
 
   private void noteWorking(Part part, BitSet positions) {
     byBank.forget(part.first, positions);
+    long now = gateways.nanoTime();
     for (int at = positions.nextSetBit(0); at >= 0; at = positions.nextSetBit(at + 1)) {
-      part.bankAt(at).works();
+      part.bankAt(at).works(now);
     }
   }
 
@@ -303,6 +304,7 @@ final class FrameRequest implements FrameAnswer.Listener {
       case BANK_DOWN -> {
         if (OwnWait.in(retry).isEmpty()) {
           positions.stream().forEach(at -> part.bankAt(at).calledDown(gateways.nanoTime()));
+          leaveCashOutsToThoseThatPay(part, positions);
         } else {
           noteWorking(part, positions);
         }
@@ -311,6 +313,19 @@ final class FrameRequest implements FrameAnswer.Listener {
       // back.
       case AWAITING_AUDIT -> noteWorking(part, positions);
       case SUSPENDED -> {}
+    }
+  }
+
+  /**
+   * Takes out of {@code positions} the cash-outs whose bank answers another gateway. This one may
+   * have been cut off, and its word would send them to the backlog.
+   */
+  private void leaveCashOutsToThoseThatPay(Part part, BitSet positions) {
+    if (priority == Priority.INSTANT) {
+      var left = new BitSet();
+      positions.stream().forEach(at -> left.set(at, byBank.isAnswering(part.bankAt(at).bank)));
+      positions.andNot(left);
+      putOff(part, left, Silence.NOT_SENT, 0);
     }
   }
 

@@ -171,6 +171,15 @@ final class GatewaysByBank {
     return working.isEmpty() ? gateways.atWork(allowed) : working;
   }
 
+  /** Whether a gateway that is up has just had this bank's answer, and has not called it down. */
+  boolean isAnswering(String bank) {
+    long now = loop.nanoTime();
+    return gateways.all().stream()
+        .filter(LinkedGateway::isUp)
+        .map(gateway -> gateway.banks.get(bank))
+        .anyMatch(room -> room != null && room.hasLatelyWorked(now));
+  }
+
   BankRoom roomAt(LinkedGateway gateway, String bank) {
     BankRoom room = gateway.banks.get(bank);
     if (room == null) {

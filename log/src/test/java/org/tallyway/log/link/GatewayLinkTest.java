@@ -605,6 +605,22 @@ class GatewayLinkTest {
   }
 
   @Test
+  void aCashOutHearsThatItsBankIsDownOnlyOnceNoGatewayIsPayingThere() {
+    GatewayLink link = linkTo(2);
+    gateways.getFirst().refusal = _ -> Optional.of(BANK_DOWN);
+    sendFor(link, 10_500);
+
+    assertThat(gateways.getFirst().rows).as("it has been tried again").isGreaterThan(1);
+    assertThat(heard).filteredOn(its -> its.contains("replied")).hasSize(1);
+
+    heard.clear();
+    gateways.getLast().refusal = _ -> Optional.of(BANK_DOWN);
+    send(link, "f", frameOf(1), Priority.INSTANT);
+    run(50);
+    assertThat(heard).containsExactly("f replied {0}");
+  }
+
+  @Test
   void bulkRowsUseUpTheReportedRoomAndAFullBankGetsOnlyProbes() {
     GatewayLink link = linkTo(2);
     var growths = new AtomicInteger();

@@ -252,7 +252,14 @@ final class Reversals {
     return transfer.getTransferGroup() != null
         && !TransferGroup.attemptOf(transfer).isEmpty()
         && (reversedMinor(transfer) > 0 || isReversed(transfer))
+        && !isOnlyClawedBack(transfer)
         && (testMode || !Boolean.FALSE.equals(transfer.getLivemode()));
+  }
+
+  /** Another's reversal will have an event of its own. */
+  private static boolean isOnlyClawedBack(Transfer transfer) {
+    long own = OwnReversals.minorAmong(OwnReversals.shownBy(transfer));
+    return own > 0 && own == reversedMinor(transfer);
   }
 
   /** If two attempts were ever executed, the payment stands while either does. */

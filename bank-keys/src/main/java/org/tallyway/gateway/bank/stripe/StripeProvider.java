@@ -84,6 +84,7 @@ public final class StripeProvider implements Provider {
   private final Set<String> payeeCodes;
   private final Reversals recent;
   private final Reversals all;
+  private final UnusedLookUps unused;
 
   /** The last key that Stripe has shown to be a test key. No more transfers are sent with it. */
   private volatile String testKey = "";
@@ -107,6 +108,7 @@ public final class StripeProvider implements Provider {
     payeeCodes.add(PAYEE_IS_SHORT);
     recent = new Reversals(testMode);
     all = new Reversals(testMode);
+    unused = new UnusedLookUps(http.loop());
     this.http = http;
     this.url = URI.create(url.toString().replaceAll("/$", ""));
     this.rail = rail;
@@ -169,12 +171,7 @@ public final class StripeProvider implements Provider {
       return;
     }
     if (decision.kind() == Kind.CLAWBACK) {
-      call(
-          secret,
-          stripe -> TransferGroup.read(stripe, transfer.reverses()),
-          () -> true,
-          group -> reverse(secret, transfer, group, key, mayLeave, done),
-          word -> done.accept(ofUnsentReversal(word)));
+      clawBack(secret, transfer, key, mayLeave, done);
       return;
     }
     call(
@@ -186,6 +183,31 @@ public final class StripeProvider implements Provider {
           done.accept(word);
         },
         done);
+  }
+
+  private void clawBack(
+      String secret,
+      Transfer clawBack,
+      RequestOptions key,
+      BooleanSupplier mayLeave,
+      Consumer<Word> done) {
+    String reference = clawBack.attempt().reference();
+    Optional<TransferGroup> shown = unused.take(reference);
+    if (shown.isPresent()) {
+      http.loop().execute(() -> reverse(secret, clawBack, shown.get(), key, mayLeave, done));
+      return;
+    }
+    call(
+        secret,
+        stripe -> TransferGroup.read(stripe, clawBack.reverses()),
+        () -> true,
+        group -> {
+          if (!group.originals().isEmpty() && !mayLeave.getAsBoolean()) {
+            unused.keep(reference, group);
+          }
+          reverse(secret, clawBack, group, key, mayLeave, done);
+        },
+        word -> done.accept(ofUnsentReversal(word)));
   }
 
   /** Its look-up has failed, so no copy of the reversal has left. */

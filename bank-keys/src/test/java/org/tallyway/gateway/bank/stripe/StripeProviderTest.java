@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -310,6 +311,10 @@ class StripeProviderTest {
   }
 
   private Word clawBack(int number, long minor) {
+    return clawBack(number, minor, () -> true);
+  }
+
+  private Word clawBack(int number, long minor, BooleanSupplier mayLeave) {
     var decision =
         new Decision(
             "c", "worker", Kind.CLAWBACK, minor, "EUR", "stripe", "acct_1Nv0", null, null, "d-1");
@@ -320,7 +325,7 @@ class StripeProviderTest {
             decision,
             Priority.INSTANT,
             ATTEMPT.reference()),
-        () -> true,
+        mayLeave,
         word::complete);
     return word.join();
   }
@@ -337,6 +342,32 @@ class StripeProviderTest {
     Provider.Returns found = pass(provider::returns, "");
     assertThat(found.references()).isEmpty();
     assertThat(found.parts()).isEmpty();
+  }
+
+  @Test
+  void aClawBackLeavesThoughEachLookUpOutlastsItsClaim() {
+    send();
+    var words = new ArrayList<Word>();
+    for (int tries = 0; tries < 2; tries++) {
+      int before = stripe.requests.get();
+      words.add(clawBack(0, 250, () -> stripe.requests.get() == before));
+    }
+
+    assertThat(words.getFirst()).isInstanceOf(Word.NotTaken.class);
+    assertThat(words.getLast()).isEqualTo(new Word.Executed());
+    assertThat(stripe.made.getFirst().reversedMinor).isEqualTo(250);
+  }
+
+  @Test
+  void theEventOfAClawBackCostsNoRead() {
+    send();
+    clawBack(0, 250);
+    int before = stripe.requests.get();
+
+    assertThat(returns("").parts()).isEmpty();
+    assertThat(pass(provider::allReturns, "").parts()).isEmpty();
+
+    assertThat(stripe.requests.get() - before).isEqualTo(2);
   }
 
   @Test

@@ -33,6 +33,22 @@ class SiteSnapshotTest extends WitnessedShard {
   }
 
   @Test
+  void soItIsAfterANewLeadersFirstGrant() {
+    network.setLinkDelay(
+        (_, to) -> MemoryBoard.NAMES.contains(to) ? Duration.ofMillis(40) : Duration.ZERO);
+    board.behindUntil = Long.MAX_VALUE;
+    group.elect(REPLICAS.getFirst());
+    clock.runFor(Duration.ofMillis(5));
+    Runnable putBack = snapshotOfTheSite();
+    assertThat(claim(1)).isEqualTo(GRANTED);
+
+    board.behindUntil = Long.MIN_VALUE;
+    putBack.run();
+
+    assertRolledBack();
+  }
+
+  @Test
   void aPowerCutAtTheSameMomentNeedsNoPerson() {
     board.behindUntil = Long.MAX_VALUE;
     assertThat(claim(1)).isEqualTo(GRANTED);

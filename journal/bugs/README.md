@@ -767,3 +767,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [returning-gateway-sends-cash-outs-to-the-backlog](returning-gateway-sends-cash-outs-to-the-backlog.md) | A gateway that came back from a cut sent cash-outs to the backlog |
 | [slow-stripe-got-no-claw-back](slow-stripe-got-no-claw-back.md) | A Stripe that took 3 s to answer never got a claw-back |
 | [stripe-reread-every-claw-back](stripe-reread-every-claw-back.md) | Each start of a gateway read every claw-back of 30 days again at Stripe |
+| [stop-names-no-payout-whose-receipt-is-out](stop-names-no-payout-whose-receipt-is-out.md) | A stop's answer left out a payout whose whole receipt was out |

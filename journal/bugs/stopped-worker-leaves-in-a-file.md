@@ -8,4 +8,4 @@
 
 **Fix.** A [search of the book](../one-gate-for-stops.md) takes it back before the order is answered, and names what has left.
 
-**Test.** `StopGateTest.theAnswerNamesWhatHasLeftAndNotWhatCameBackFromAFile`, and the seeded test beside it.
+**Test.** `StopGateTest.theAnswerNamesHowEachThatMayStillBePaidStands`, and the seeded test beside it.

@@ -110,7 +110,8 @@ class StopGateTest {
             .isTrue();
         if (!paid && now.bool("asked")) {
           assertThat(reasonIn(now)).as(id).isEqualTo("over_limit");
-        } else if (!paid && wholeBefore.contains(id)) {
+        }
+        if (!paid && wholeBefore.contains(id)) {
           assertThat(named).containsKey(id);
         }
       }
@@ -118,7 +119,7 @@ class StopGateTest {
   }
 
   @Test
-  void theAnswerNamesWhatHasLeftAndNotWhatCameBackFromAFile() {
+  void theAnswerNamesHowEachThatMayStillBePaidStands() {
     begin(1);
     bank = Bank.FILES_IT;
     send(row("fetched", THIEF, Kind.PAY, 100, null), "");
@@ -131,11 +132,14 @@ class StopGateTest {
 
     JsonValue answer = stopTheThief();
 
-    assertThat(answer.number("not_held_back")).isEqualTo(3);
+    assertThat(answer.number("not_held_back")).isEqualTo(4);
     assertThat(answer.list("payouts", each -> each.text("id") + " " + each.text("outcome")))
-        .containsExactly("fetched at_bank", "held not_sent", "lost in_doubt");
+        .containsExactly("fetched at_bank", "unfetched not_sent", "held not_sent", "lost in_doubt");
     assertThat(rig.gateway.inUnfetchedFile).containsExactly(slots.get("other"));
-    assertThat(stopTheThief().text("id")).isEqualTo(answer.text("id"));
+    rig.replaceLeader(0);
+    JsonValue repeat = stopTheThief();
+    assertThat(repeat.text("id")).isEqualTo(answer.text("id"));
+    assertThat(repeat.number("not_held_back")).isEqualTo(4);
     Response again =
         http.call(
             rig.node(0),

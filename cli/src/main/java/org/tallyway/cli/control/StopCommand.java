@@ -76,7 +76,7 @@ public final class StopCommand extends ControlCommand {
                           "  %s  %s  %s%n",
                           each.reference(),
                           each.outcome() == PaymentOutcome.NOT_SENT
-                              ? "whole receipt given"
+                              ? "not_sent, but its whole receipt may be out"
                               : Codes.of(each.outcome()),
                           each.id()));
     }

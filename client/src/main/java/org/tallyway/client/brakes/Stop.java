@@ -52,8 +52,8 @@ public record Stop(
    * A payout that a stop could not hold back.
    *
    * @param id empty text for a caller who may not read payouts
-   * @param outcome {@code NOT_SENT} if someone holds its whole receipt, and {@code UNKNOWN} if the
-   *     ledger has not confirmed that the log's last try is refused
+   * @param outcome {@code NOT_SENT} if only the holder of its whole receipt can have it paid, and
+   *     {@code UNKNOWN} if the ledger has not confirmed that the log's last try is refused
    */
   public record Named(String id, String reference, PaymentOutcome outcome) {
     static Named read(JsonValue json) {

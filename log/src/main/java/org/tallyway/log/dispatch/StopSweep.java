@@ -60,7 +60,9 @@ final class StopSweep {
   private static final int MOST_NAMED = 500;
   private static final Remarks HELD_BACK = Remarks.waiting(WaitReason.OVER_LIMIT);
 
-  /** A covered payout that has not ended, and is not yet listed as unsent. */
+  /**
+   * A covered payout that was cleared and has not ended. Any answer may have had its whole receipt.
+   */
   private static final class Caught {
     final long slot;
     final Decision decision;
@@ -221,7 +223,6 @@ final class StopSweep {
     var stored = new StoredReceipts(store, world.operator());
     Map<Long, List<Long>> neighbours =
         open.items().stream()
-            .filter(each -> !each.isResumable())
             .map(Tracked::slot)
             .collect(
                 Collectors.groupingBy(
@@ -278,9 +279,12 @@ final class StopSweep {
       Caught payout = some.get(i);
       Tracked had = booked.get(i).orElseThrow();
       if (had.isFinished()
-          || had.isResumable()
-          || !(had.stopped() || gate.covers(payout.decision))) {
+          || !(gate.covers(payout.decision) || (had.stopped() && !had.isResumable()))) {
         own.caught.remove(payout.slot);
+        continue;
+      }
+      if (had.isResumable()) {
+        payout.heard = Optional.of(PaymentOutcome.NOT_SENT);
         continue;
       }
       open.add(payout);
@@ -361,13 +365,14 @@ final class StopSweep {
               for (int i = 0; listed && i < open.size(); i++) {
                 Caught payout = open.get(i);
                 PaymentOutcome word = words.get(i).outcome();
-                boolean mayYetGo = word == PaymentOutcome.NOT_SENT && sent.contains(payout);
+                boolean mayYetGo =
+                    word == PaymentOutcome.NOT_SENT && sent.contains(payout) && !payout.secured;
                 payout.heard = Optional.of(mayYetGo ? PaymentOutcome.UNKNOWN : word);
                 if (word == PaymentOutcome.CANCELLED || word == PaymentOutcome.REJECTED) {
                   own.caught.remove(payout.slot);
                 }
               }
-              listings.stream().filter(_ -> listed).forEach(note -> own.caught.remove(note.slot()));
+
               return listed;
             },
             world.loop());

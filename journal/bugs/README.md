@@ -768,3 +768,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [slow-stripe-got-no-claw-back](slow-stripe-got-no-claw-back.md) | A Stripe that took 3 s to answer never got a claw-back |
 | [stripe-reread-every-claw-back](stripe-reread-every-claw-back.md) | Each start of a gateway read every claw-back of 30 days again at Stripe |
 | [stop-names-no-payout-whose-receipt-is-out](stop-names-no-payout-whose-receipt-is-out.md) | A stop's answer left out a payout whose whole receipt was out |
+| [restored-board-takes-every-bond](restored-board-takes-every-bond.md) | After the board was restored, the log gave receipts that it could not prove |
+| [fast-clock-at-unfreeze-stops-ageing](fast-clock-at-unfreeze-stops-ageing.md) | One fast clock at an unfreeze switched the age limit off |

@@ -623,6 +623,11 @@ public final class Archive implements AutoCloseable {
     return mirror.mark().windows();
   }
 
+  /** Whether the board now certifies another history than the one that is mirrored. */
+  public boolean contradictsBoard() {
+    return mirror.isContradicted();
+  }
+
   /** The board's record of a window, if it is mirrored. */
   public Optional<WindowRecord> record(long window) {
     return window < mirroredWindows() ? Optional.of(mirror.records.get(window)) : Optional.empty();

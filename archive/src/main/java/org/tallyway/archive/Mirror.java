@@ -59,6 +59,7 @@ final class Mirror implements Stored {
   final HashList roots;
   private final int lane;
   private volatile Mark mark;
+  private volatile boolean contradicted;
 
   Mirror(int lane, Directory directory, Mark mark) {
     this.lane = lane;
@@ -78,6 +79,11 @@ final class Mirror implements Stored {
     return mark;
   }
 
+  /** Whether the last certificate that could be compared with these records did not fit them. */
+  boolean isContradicted() {
+    return contradicted;
+  }
+
   void add(Certified certified, List<WindowRecord> offered) {
     List<WindowRecord> fresh =
         offered.stream().filter(record -> record.window() >= records.size()).toList();
@@ -94,14 +100,23 @@ final class Mirror implements Stored {
     Status status = certified.certificate().status();
     LaneStatus claimed = status.lane(lane);
     boolean reached = claimed.sealedWindows() == next;
+    if (reached) {
+      contradicted =
+          !claimed.records().equals(records.headWith(fresh))
+              || !claimed.logRoot().equals(roots.frontierWith(freshRoots).root());
+    }
     require(
-        !reached
-            || (claimed.records().equals(records.headWith(fresh))
-                && claimed.logRoot().equals(roots.frontierWith(freshRoots).root())),
+        !reached || !contradicted,
         "the certificate contradicts the window records that the board gave before");
     records.appendAll(fresh);
     roots.append(freshRoots);
-    long held = mark.certified().map(old -> old.certificate().status().height()).orElse(-1L);
+    // A board that was restored has a lower height, and may yet have sealed more.
+    long held =
+        mark.certified()
+            .map(old -> old.certificate().status())
+            .filter(old -> old.lane(lane).sealedWindows() >= claimed.sealedWindows())
+            .map(Status::height)
+            .orElse(-1L);
     mark =
         new Mark(
             next, reached && status.height() > held ? Optional.of(certified) : mark.certified());

@@ -3,6 +3,7 @@ package org.tallyway.ledgerapi;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import org.tallyway.client.control.Freeze;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
@@ -49,8 +50,7 @@ public final class Freezes implements Wire {
   /** Any node may freeze without asking another, so none knows of every freeze that stands. */
   private Settings strikingOff() {
     List<String> lifted =
-        oldestFirst.stream()
-            .filter(freeze -> !freeze.stands())
+        lifted().stream()
             .sorted(Comparator.comparingLong(Freeze::liftedAtMs))
             .map(Freezes::keyOf)
             .toList();
@@ -107,12 +107,16 @@ public final class Freezes implements Wire {
     return !standing.isEmpty() && standing.stream().anyMatch(freeze -> freeze.covers(bank));
   }
 
-  /** For how long the bank was frozen between two times. */
-  public long frozenMs(String bank, long fromMs, long toMs) {
+  public List<Freeze> lifted() {
+    return oldestFirst.stream().filter(freeze -> !freeze.stands()).toList();
+  }
+
+  /** For how long the bank was frozen between two times, if each lifted freeze ended as given. */
+  public long frozenMs(String bank, long fromMs, long toMs, ToLongFunction<Freeze> endOf) {
     long sum = 0;
     long countedTo = fromMs;
     for (Freeze freeze : oldestFirst) {
-      long end = freeze.stands() ? toMs : Math.min(toMs, freeze.liftedAtMs());
+      long end = freeze.stands() ? toMs : Math.min(toMs, endOf.applyAsLong(freeze));
       long start = Math.max(countedTo, freeze.atMs());
       if (end > start && freeze.covers(bank)) {
         sum += end - start;

@@ -20,9 +20,9 @@ class FreezesTest {
             .with(Freezes.of(freeze("b", "", 150).liftedAt(300)))
             .with(Freezes.of(freeze("c", "west", 900)));
 
-    assertThat(all.frozenMs("east", 0, 1000)).isEqualTo(200);
-    assertThat(all.frozenMs("east", 250, 1000)).isEqualTo(50);
-    assertThat(all.frozenMs("west", 0, 1000)).isEqualTo(250);
+    assertThat(all.frozenMs("east", 0, 1000, Freeze::liftedAtMs)).isEqualTo(200);
+    assertThat(all.frozenMs("east", 250, 1000, Freeze::liftedAtMs)).isEqualTo(50);
+    assertThat(all.frozenMs("west", 0, 1000, Freeze::liftedAtMs)).isEqualTo(250);
     assertThat(all.stop("east")).isFalse();
     assertThat(all.stop("west")).isTrue();
   }

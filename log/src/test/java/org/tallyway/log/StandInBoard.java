@@ -104,6 +104,7 @@ final class StandInBoard {
   private Standing standing = Standing.ACTIVE;
   private long bondNumber = 1;
   private long height;
+  private boolean restored;
 
   StandInBoard(Loop loop, RandomGenerator random, PublicKey signingKey, int laneCount) {
     this.random = random;
@@ -201,6 +202,20 @@ final class StandInBoard {
     keys = keys.withLanes(total);
   }
 
+  /** As if it came back from a backup that was taken when the first lane had so many windows. */
+  void forgetFrom(int window) {
+    LaneBook known = lanes.getFirst();
+    var older = new LaneBook();
+    older.tenure = known.tenure;
+    older.reserved.addAll(known.reserved.subList(0, window));
+    for (int kept = 0; kept < window; kept++) {
+      older.seal(known.sealed.get(kept), known.records.get(kept).sealedAtMs());
+    }
+    lanes.set(0, older);
+    restored = true;
+    waiting.clear();
+  }
+
   void suspend() {
     standing = Standing.SUSPENDED;
   }
@@ -246,6 +261,9 @@ final class StandInBoard {
   private boolean seal(Signed<Seal> signed) {
     Seal seal = signed.message();
     LaneBook lane = lanes.get(seal.lane());
+    if (restored && seal.window() >= lane.reserved.size()) {
+      return false;
+    }
     assertThat(signed.isSignedBy(lane.reserved.get((int) seal.window()).signingKey(), genesis))
         .isTrue();
     if (seal.window() < lane.sealed.size()) {

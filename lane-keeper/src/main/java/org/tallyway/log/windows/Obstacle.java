@@ -16,6 +16,10 @@ public enum Obstacle {
       Delay.NO_WINDOW,
       "Another copy of this lane has gone ahead on the board, so this one issues and seals nothing."
           + " Stop these nodes, and keep that copy running."),
+  OTHER_HISTORY(
+      Delay.NO_WINDOW,
+      "The board certifies another history than this lane has followed, so no new receipt could be"
+          + " proved. If the board was restored, see docs/operating/disasters.md."),
   UNSURE(
       Delay.NO_WINDOW,
       "The lane has started without one replica, and the ledger has not confirmed that the others"

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.tallyway.archive.Archive;
 import org.tallyway.client.board.BoardApi;
 import org.tallyway.client.board.Progress;
 import org.tallyway.client.board.StatusFeed;
@@ -136,7 +137,9 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
 
   /** What a person must put right, unless the lane is {@link #superseded}. */
   public List<String> concerns() {
-    return oldDisks.concern().stream().toList();
+    return contradictsBoard()
+        ? List.of(Obstacle.OTHER_HISTORY.detail())
+        : oldDisks.concern().stream().toList();
   }
 
   /** Begins the reviews, and the reports to peers. Any thread. */
@@ -488,13 +491,22 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
   }
 
   private Optional<WindowPolicy> policy(Schedule schedule) {
+    long mirrored = lane.archive().map(Archive::mirroredWindows).orElse(0L);
     return outlook()
-        .map(seen -> new WindowPolicy(lane.number(), operator, schedule, seen, trouble()));
+        .map(
+            seen -> new WindowPolicy(lane.number(), operator, schedule, seen, mirrored, trouble()));
+  }
+
+  private boolean contradictsBoard() {
+    return lane.archive().filter(Archive::contradictsBoard).isPresent();
   }
 
   private Optional<Obstacle> trouble() {
     if (windingDown) {
       return Optional.of(Obstacle.STOPPING);
+    }
+    if (contradictsBoard()) {
+      return Optional.of(Obstacle.OTHER_HISTORY);
     }
     if (oldDisks.isUnsure()) {
       return Optional.of(Obstacle.UNSURE);

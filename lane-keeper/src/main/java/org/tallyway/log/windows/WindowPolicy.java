@@ -15,6 +15,7 @@ import org.tallyway.protocol.window.Tenure;
 /**
  * The leader's rules for windows, as functions of what it knows at one moment.
  *
+ * @param mirrored how many windows this replica has seen the board seal
  * @param trouble what among the lane's replicas calls for sealing everything, if anything
  */
 record WindowPolicy(
@@ -22,6 +23,7 @@ record WindowPolicy(
     Operator operator,
     Schedule schedule,
     NewestCertificate outlook,
+    long mirrored,
     Optional<Obstacle> trouble) {
   /** The window being filled, and two ahead. */
   static final int WINDOWS_IN_HAND = 3;
@@ -38,8 +40,14 @@ record WindowPolicy(
   /** Why no decision may have a slot now, if so. */
   Optional<Obstacle> obstacle() {
     Optional<Obstacle> stop = reasonToStop();
-    if (stop.isPresent() || usableFrom() < schedule.known()) {
+    if (stop.isPresent()) {
       return stop;
+    }
+    long first = usableFrom();
+    if (first < schedule.known()) {
+      return hasForgottenSeals() || first >= onBoard().reservedWindows()
+          ? Optional.of(Obstacle.NO_WINDOW)
+          : Optional.empty();
     }
     boolean hasKey = operator.holds(outlook.status().keys().keyFor(lane, schedule.known()));
     return Optional.of(hasKey ? Obstacle.NO_WINDOW : Obstacle.NO_KEY);
@@ -100,6 +108,9 @@ record WindowPolicy(
   private Grant grantAfter(long closeBelow) {
     Grant old = schedule.grant();
     long below = Math.min(closeBelow + WINDOWS_IN_HAND, onBoard().sealedWindows() + MAX_UNSEALED);
+    if (hasForgottenSeals()) {
+      below = Math.min(below, schedule.known());
+    }
     if (reasonToStop().isPresent() || !outlook.fresh() || below <= onBoard().reservedWindows()) {
       return old;
     }
@@ -107,6 +118,11 @@ record WindowPolicy(
     long nowMs = outlook.status().timeMs();
     boolean serves = old.below() >= below && old.expiresAtMs() > nowMs + lifeMs / 2;
     return serves ? old : new Grant(below, nowMs + lifeMs);
+  }
+
+  /** The board was restored, or this view of it is a moment old. So it only delays. */
+  private boolean hasForgottenSeals() {
+    return onBoard().sealedWindows() < mirrored;
   }
 
   /** Whether the board shows windows that another group reserved or sealed. */
@@ -146,7 +162,14 @@ record WindowPolicy(
     Status status = outlook.status();
     return outlook.boardNowMs() < window.deadlineMs() - operator.genesis().timing().marginMs()
         && operator.holds(window.signingKey())
-        && window.bond() >= status.bondNumber();
+        && window.bond() >= status.bondNumber()
+        && !isReservedAnew(window);
+  }
+
+  /** A restored board gives a window another block, and convicts a receipt that names the old. */
+  private boolean isReservedAnew(ReservedWindow window) {
+    return onBoard().open().stream()
+        .anyMatch(open -> open.window() == window.window() && !open.equals(window));
   }
 
   private LaneStatus onBoard() {

@@ -195,6 +195,7 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [vouching-for-what-can-be-verified](vouching-for-what-can-be-verified.md) | A crowded bucket is a flaw, a statement goes on beyond its count, and no case keeps a place. |
 | [silence-is-no-loss](silence-is-no-loss.md) | A watch goes without only what the log says it lacks, and asks again for the rest. |
 | [saved-statements](saved-statements.md) | The verifier regenerates a statement from its proofs, and compares. |
+| [one-verdict-for-a-link](one-verdict-for-a-link.md) | Each part of a joint statement describes the whole, and an account with nothing is found from the order of the parts. |
 | [watch-processes](watch-processes.md) | A watch's processes share one key, deal the lanes out in turn, and answer for each other. |
 | [statement-census](statement-census.md) | A watch counts an account's sealed leaves, so that a reused ordinal hides none. |
 | [statement-outcomes](statement-outcomes.md) | A watch signs what the ledger says became of each entry. |

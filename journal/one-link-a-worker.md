@@ -24,7 +24,7 @@ fourth bank gave "Complete and verified: 0 entries".
 - **A node that lacks one bank's key** answers 503. It does not make a shorter link.
 - **An earlier copy of the page** reads the first passbook alone, and truly says that it covers one account at one bank.
 
-A joint statement is saved as one ordinary statement a line, so both verifiers check each part as before. The file does not prove that no line was taken out: the verdict says how many parts it has.
+A joint statement is saved as one ordinary statement a line, so both verifiers check each part as before. Each part now also [describes the whole](one-verdict-for-a-link.md).
 
 An empty statement is amber on the page, and says `NOTHING FOUND` in a terminal. Its exit code stays 0, since it is complete, and programs rely on that.
 

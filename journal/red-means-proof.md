@@ -36,7 +36,7 @@ The rule also made amber a damaged link, a statement that is not complete, and t
 
 The first had escaped a test that cuts a reference at every place, because that test's statement was not whole, and so could show no red at all.
 
-A receipt whose private part was changed can get a tick, where it was red. The card shows only the statement's own details for the public part, which are true.
+A receipt whose private part was changed could get a tick, where it was red. It is [now amber](bugs/page-misjudged-small-things.md). The card shows only the statement's own details for the public part, which are true.
 
 ## One watch chose the others
 

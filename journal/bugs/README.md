@@ -255,6 +255,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [instant-rejection-pauses-the-bank](instant-rejection-pauses-the-bank.md) | One rejected cash-out paused its bank |
 | [item-reported-after-its-end](item-reported-after-its-end.md) | The client reported an item after it had ended |
 | [join-takes-added-retirements](join-takes-added-retirements.md) | Whoever passed a founding trust file on could retire another party's certificates |
+| [joint-file-was-bare-lines](joint-file-was-bare-lines.md) | `slash` and `verify` misjudged a joint statement |
+| [joint-link-demanded-one-account](joint-link-demanded-one-account.md) | The page demanded the wrong account of a joint link, and said that all was shown |
 | [journal-is-not-refilled-from-a-watch](journal-is-not-refilled-from-a-watch.md) | A journal of ids that was cut short everywhere stayed so, and stopped every cancellation of a free id |
 | [json-id-paid-again-in-capitals](json-id-paid-again-in-capitals.md) | A random id that was paid as JSON was paid again by a table in capitals |
 | [json-reason-spoils-an-export](json-reason-spoils-an-export.md) | A reason that looked like a receipt broke every reader's export |
@@ -286,6 +288,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [limits-lost-in-a-restore](limits-lost-in-a-restore.md) | A restore lost limits and approvals that were given during a pause |
 | [lines-passed-on-their-word](lines-passed-on-their-word.md) | `reconcile` passed large charges and stray rows on their own word |
 | [lines-with-receipts-not-sent](lines-with-receipts-not-sent.md) | `prove`, `pay` and `cancel` passed over lines that had receipts |
+| [link-with-an-empty-account-was-green](link-with-an-empty-account-was-green.md) | A link with a wrong or dropped account was green |
 | [link-with-escaped-space-refused](link-with-escaped-space-refused.md) | A link with `%20` in it was refused, and `/index.html` gave raw JSON |
 | [list-asks-for-wrong-refunds](list-asks-for-wrong-refunds.md) | The list for a person asked for refunds that were not owed, and left out wages paid twice |
 | [list-burst-with-one-replica-down](list-burst-with-one-replica-down.md) | A burst of requests for a list convicted an honest operator |
@@ -407,6 +410,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [packed-loss-takes-a-bond-for-each-entry](packed-loss-takes-a-bond-for-each-entry.md) | Entries that were lost in an object could not be written off |
 | [padded-quoted-id-paid-twice](padded-quoted-id-paid-twice.md) | A paid table with quoted ids was paid again once it was indented |
 | [page-ignores-the-other-watch](page-ignores-the-other-watch.md) | The worker's page failed with its watch, though another was up |
+| [page-misjudged-small-things](page-misjudged-small-things.md) | The page was red for a genuine email, and green with nothing known |
 | [page-refuses-saved-conviction](page-refuses-saved-conviction.md) | The page called a saved conviction false |
 | [page-takes-other-end-of-demand](page-takes-other-end-of-demand.md) | The page took another case's proof for the end of a demand |
 | [page-ticks-what-was-not-paid](page-ticks-what-was-not-paid.md) | The worker's page ticked a payment that was in doubt, cancelled or returned |
@@ -685,6 +689,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [undone-part-reads-returned](undone-part-reads-returned.md) | A part that had been undone was told again while the ledger was silent |
 | [undone-return-reads-returned](undone-return-reads-returned.md) | A return that was undone read `returned` again |
 | [unfetched-release-outranks-a-fetched-one](unfetched-release-outranks-a-fetched-one.md) | A release in an unfetched file was not recalled if a later one had left |
+| [unknown-bank-was-said-to-have-paid](unknown-bank-was-said-to-have-paid.md) | A mirror's entry was called executed by the bank |
 | [unknown-look-up-keeps-bank-down](unknown-look-up-keeps-bank-down.md) | A bank with keys stayed down if it answered a look-up of an unknown transfer with 400 or 404 |
 | [unknown-outcome-gets-tick](unknown-outcome-gets-tick.md) | A bank line for a cancelled payment got a green tick |
 | [unknown-word-return-matched](unknown-word-return-matched.md) | In an export without signs, a return in unknown words was matched |

@@ -40,8 +40,13 @@ export class Cluster {
     await this.run("up", "--port", PORT, "--gateways", "1", ...options);
   }
 
-  async run(...args: string[]): Promise<string> {
-    const done = await promisify(execFile)(LAUNCHER, [...args, "--dir", this.dir], {
+  run(...args: string[]): Promise<string> {
+    return this.launch(...args, "--dir", this.dir);
+  }
+
+  /** The same for one who has no folder of the cluster. */
+  async launch(...args: string[]): Promise<string> {
+    const done = await promisify(execFile)(LAUNCHER, args, {
       maxBuffer: 1 << 26,
     });
     return done.stdout;
@@ -82,6 +87,13 @@ export class Cluster {
 
   async link(account: string): Promise<string> {
     return (await this.run("passbook", "--bank", "bank-3", "--account", account, "--link")).trim();
+  }
+
+  /** One worker's link. An IBAN with no bank is covered at every bank. */
+  async jointLink(...accounts: [account: string, bank?: string][]): Promise<string> {
+    const rows = accounts.map(([account, bank = ""]) => `w-1,${account},${bank}\n`);
+    const table = this.write("workers.csv", `worker,account,bank\n${rows.join("")}`);
+    return JSON.parse(await this.run("passbooks", table, "--json")).link;
   }
 
   nodes(role: string): LocalNode[] {

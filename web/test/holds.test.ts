@@ -45,15 +45,23 @@ test("the page, the command and their tables agree with the log on what is still
   const csv = await save(page, "Save as CSV");
   assert.equal(csv, readFileSync(table, "utf8"));
 
+  assert.deepEqual(heldIn(csv), [25, 0]);
+
+  await page.fill("#search", "Release");
+  await shows(page, "#selection", /\d of \d/);
+  assert.deepEqual(heldIn(await save(page, "Save these as CSV")), [25, 0]);
+});
+
+function heldIn(csv: string): number[] {
   const [names = [], ...rows] = csv
     .split("\r\n")
     .map((line) => line.replaceAll('"', "").split(","));
-  const heldIn = (currency: string): number =>
+  return ["EUR", "USD"].map((currency) =>
     rows
       .filter((row) => row[names.indexOf("currency")] === currency)
-      .reduce((sum, row) => sum + Number(row[names.indexOf("held")]), 0);
-  assert.deepEqual(["EUR", "USD"].map(heldIn), [25, 0]);
-});
+      .reduce((sum, row) => sum + Number(row[names.indexOf("held")]), 0),
+  );
+}
 
 test("neither says flatly that a hold is held once it is paid to another account", async () => {
   const hold = { id: "moved", kind: "hold", amount_minor: 900 };

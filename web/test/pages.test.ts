@@ -180,9 +180,12 @@ test("totals count what was paid, and show the rest apart", async () => {
   ]);
   await shows(page, "#checked", "never will be");
   const cancelled = (await texts(page, "#entries .reference"))[1];
-  assert.deepEqual(await check(page, `${cancelled} 300.00`), [
+  const email = `We have cancelled 300.00 EUR. Reference: ${cancelled}`;
+  assert.deepEqual(await check(page, email), ["warn: No money moved for this"]);
+  assert.deepEqual(await enter(page, "300.00 EUR in"), [
     "bad: This should not be on your bank statement",
   ]);
+  assert.deepEqual(await enter(page, "300 YEN in"), ["warn: Nothing was compared"]);
   await picture(page, "short", true);
 });
 
@@ -841,7 +844,8 @@ test("the dashboard names a stopped audit, and its own watch's silence", async (
 
 test("while the ledger is silent, the list is whole and no total is claimed", () =>
   cluster.whileFrozen(cluster.nodes("ledger"), async () => {
-    const page = await openComplete(shortLink);
+    const page = await open(shortLink);
+    await shows(page, "#verdict .warn", "The list is whole, but not every outcome is known");
     await shows(page, "#verdict", "did not say what became of 4 decisions");
     assert.deepEqual(await texts(page, "#totals dd"), ["Not known"]);
     const line = `${(await texts(page, "#entries .reference"))[1]} 300.00`;

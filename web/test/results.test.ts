@@ -134,7 +134,9 @@ test("a line is red only if it has the whole of a reference that is not listed",
 test("a private part that is another receipt's adds nothing to what is shown", async () => {
   const { page, receipt } = await openWith("SPLICED", "pay");
   const [other = ""] = await cluster.decide("DONOR", [{ amount_minor: 990000 }]);
-  await check(page, `${receipt.split(".", 2).join(".")}.${other.split(".")[2]}`);
+  assert.deepEqual(await check(page, `${receipt.split(".", 2).join(".")}.${other.split(".")[2]}`), [
+    "warn: The end of this receipt is cut short or changed",
+  ]);
   const shown = await page.locator("#checked").innerText();
   assert.match(shown, /66\.00/);
   assert.doesNotMatch(shown, /9,900/);

@@ -85,8 +85,11 @@ export interface Entry {
   leafHash: string;
   opened: { key: Bytes; decision: Decision } | undefined;
   word?: Outcomes | undefined;
-  /** Its bank is a mirror, so its outcome is only what the platform says of its old system. */
-  outside?: boolean;
+  /**
+   * No bank is known to stand behind its outcome. A mirror only repeats what the platform says of its
+   * old system, and a bank that the trust file does not list may be one.
+   */
+  outside?: "mirror" | "unlisted" | undefined;
 }
 
 export function outcomeOf(entry: Entry): Outcome {

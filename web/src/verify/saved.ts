@@ -20,6 +20,7 @@ import {
   returnedOf,
 } from "./history.ts";
 import type { Held } from "./holds.ts";
+import { readJointPart } from "./joint.ts";
 import { ensureCurrent, ensureOneBoard, latestStatus } from "./moment.ts";
 import { olderLeftOfHolds } from "./older-holds.ts";
 import { checkReceipt } from "./receipt.ts";
@@ -89,9 +90,10 @@ export function saveStatement(statement: Statement, verdict = verdictOn(statemen
   };
   return {
     format: FORMAT,
-    version: statement.version,
+    version: statement.joint ? 6 : Math.min(statement.version, 5),
     deployment: bytesToHex(statement.genesis.fingerprint),
     tag: base64.encode(statement.tag),
+    joint: statement.joint,
     certificate: encoded(statement.board),
     lanes: statement.lanes.map(({ window, count, certificate, proven }) => ({
       lane: window.lane,
@@ -226,6 +228,7 @@ export function openStatement(file: unknown, trust: Trust): Statement {
   );
   const statement: Statement = {
     version,
+    joint: saved.joint === undefined ? undefined : readJointPart(saved.joint),
     genesis,
     tag: bytesOf(saved.tag),
     board: parseCertificate(bytesOf(saved.certificate), genesis),

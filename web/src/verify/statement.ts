@@ -12,17 +12,20 @@ import {
   returnedOf,
 } from "./history.ts";
 import { type Held, Holds, type Told } from "./holds.ts";
+import type { JointPart } from "./joint.ts";
 import { WINDOW_SIZE } from "./merkle.ts";
 import { isSignedByLeavers, latestStatus } from "./moment.ts";
 import type { PublicReceipt, Receipt } from "./receipt.ts";
 import { type Bytes, same } from "./wire.ts";
 import { OUTCOMES, type Outcome, type RelevantConvictions } from "./word.ts";
 
-export const STATEMENT_VERSIONS = [1, 2, 3, 4, 5] as const;
+export const STATEMENT_VERSIONS = [1, 2, 3, 4, 5, 6] as const;
 
 export interface Statement {
   /** A statement of version 1 has no census, outcome or offence. */
   version: (typeof STATEMENT_VERSIONS)[number];
+  /** It is one part of a joint statement. Only those are of version 6. */
+  joint?: JointPart | undefined;
   genesis: Genesis;
   tag: Bytes;
   /** The moment that the statement speaks of. It is whole only if every count is as new as this. */

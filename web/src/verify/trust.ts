@@ -18,6 +18,7 @@ export interface Trust {
   watches: ListedWatch[];
   /** The keys of the payment side's account, and of its own watches. */
   paymentSide: Bytes[];
+  banks: string[];
   /** The banks that move no money, and report what an old system did. */
   mirrors: string[];
   /** The file as it was read, or nothing if a watch gave only its genesis. */
@@ -49,6 +50,7 @@ export function readTrust(file: Fields): Trust {
         key: bytesOf(node.key),
         independent: !operators.includes(node.party),
       })),
+    banks: listOf(file.banks ?? []).map((bank) => String(bank.name)),
     mirrors: listOf(file.banks ?? [])
       .filter((bank) => String(bank.key_check).startsWith("mirror:"))
       .map((bank) => String(bank.name)),

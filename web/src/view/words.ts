@@ -123,16 +123,36 @@ export function outcomeWords(
 /** The words for an entry's outcome, with any part that came back. */
 export function entryWords(entry: Entry): ReturnType<typeof outcomeWords> {
   const words = bankWords(entry);
-  return entry.outside
-    ? {
-        tone: "warn",
-        label: `${words.label}, outside Tallyway`,
-        meaning: `The platform says of its old system: ${words.label.toLowerCase()}. No bank has confirmed that.`,
-      }
-    : words;
+  const said = words.label.toLowerCase();
+  if (entry.outside === "mirror")
+    return {
+      tone: "warn",
+      label: `${words.label}, outside Tallyway`,
+      meaning: `The platform says of its old system: ${said}. No bank has confirmed that.`,
+    };
+  if (entry.outside === "unlisted")
+    return {
+      tone: "warn",
+      label: `${words.label}, at an unknown bank`,
+      meaning: `It is reported as: ${said}. This trust.json does not list its bank, so that may be only the platform's word.`,
+    };
+  return words;
 }
 
-export const OUTSIDE = "outside Tallyway, on the platform's word";
+export const OUTSIDE = {
+  mirror: "outside Tallyway, on the platform's word",
+  unlisted: "at a bank that this trust file does not list",
+};
+
+/** The entries that no bank is known to stand behind, under the words for why. */
+export function byCaveat(entries: Entry[]): [string, Entry[]][] {
+  return Object.entries(OUTSIDE)
+    .map(([why, words]): [string, Entry[]] => [
+      words,
+      entries.filter(({ outside }) => outside === why),
+    ])
+    .filter(([, some]) => some.length > 0);
+}
 
 function bankWords(entry: Entry): ReturnType<typeof outcomeWords> {
   const decision = entry.opened?.decision;

@@ -38,6 +38,10 @@ export function readBooking(amount: string, currency: string, direction: string)
     );
   if (!/^[A-Z]{3}$/.test(code))
     throw new Invalid("Write the currency as its code of three letters, not as a symbol.");
+  if (!Intl.supportedValuesOf("currency").includes(code))
+    throw new Invalid(
+      `${code} is no currency's code. Write it as your statement does, such as EUR or JPY.`,
+    );
   if (direction !== "in" && direction !== "out")
     throw new Invalid("Choose whether the money came in or went out.");
   return {

@@ -28,6 +28,7 @@ import {
   type Line,
   notAskedAgain,
   standsPaid,
+  takesBooking,
 } from "./checkBankLines.ts";
 import { failureCard } from "./verdict.ts";
 
@@ -41,6 +42,8 @@ export interface Checking {
   others?: Statement[];
   /** Whether the statement was fetched after the text was pasted. */
   justFetched: boolean;
+  /** The receipt in hand came with a private part that is not its own. */
+  isAltered?: boolean;
   /** Fetches an entry's outcome again, and says whether that worked. */
   askAgain(entry: Entry): Promise<boolean>;
   /** The board's status of this moment, if it can be had. */
@@ -64,8 +67,10 @@ export function checkCards(text: string, checking: Checking): HTMLElement[] {
       ),
     ];
   const { genesis, statement } = checking;
-  const { receipts, rest } = findReceipts(text);
-  const cards = receipts.map((receipt) => receiptPlace(receipt, checking));
+  const { receipts, altered, rest } = findReceipts(text);
+  const cards = receipts.map((receipt) =>
+    receiptPlace(receipt, { ...checking, isAltered: altered.includes(receipt) }),
+  );
   if (statement) {
     const lines = findLines(rest, statement, checking.justFetched, checking.others);
     if (lines.some((line) => "fault" in line && line.fault.mayBeNewer)) checking.onNewer();
@@ -140,7 +145,7 @@ function linePlace(line: Line, checking: Checking): HTMLElement {
     current = await checking.askAgain(entry);
     if (own !== step) return;
     draw(judgeLine(entry, booking, current));
-    form.hidden = !standsPaid(entry);
+    form.hidden = !takesBooking(entry);
   };
   const drawAtOnce = (found: Finding) => {
     step++;
@@ -291,7 +296,10 @@ function showReceipt(
     checking
       .askAgain(sealed)
       .then((current) =>
-        fill(result, about(sealed, findingCard(judgeReceipt(what, sealed, current), reference))),
+        fill(
+          result,
+          about(sealed, findingCard(judgeReceipt(what, sealed, current, checking), reference)),
+        ),
       );
     return;
   }
@@ -313,8 +321,19 @@ function showReceipt(
 }
 
 /** @param current whether the entry's outcome has just been fetched */
-function judgeReceipt(what: string, entry: Entry, current: boolean): Finding {
+function judgeReceipt(
+  what: string,
+  entry: Entry,
+  current: boolean,
+  { isAltered }: Checking,
+): Finding {
   const decided = `${what}, sealed on ${when(entry.window.sealedUtcMs)}.`;
+  if (isAltered)
+    return finding(
+      "warn",
+      "The end of this receipt is cut short or changed",
+      `Its beginning is true, and is for this in your statement: ${decided} ${entryWords(entry).meaning}`,
+    );
   if (standsPaid(entry) && !current) return notAskedAgain(decided);
   return finding(
     standsPaid(entry) ? "good" : "warn",

@@ -217,23 +217,45 @@ export function judgeLine(entry: Entry, booking: Booking | undefined, current: b
   const difference = booking && differenceOf(booking, decision);
   if (difference)
     return finding("bad", difference, decided, "If you entered it rightly, ask your bank why.");
-  if (entry.outside) return finding("warn", "This was handled outside Tallyway", decided);
-  if (!standsPaid(entry)) return unpaid(entry, decided);
+  if (entry.outside === "mirror")
+    return finding("warn", "This was handled outside Tallyway", decided);
+  if (entry.outside) return finding("warn", "No bank is known to have confirmed this", decided);
+  if (!standsPaid(entry)) return unpaid(entry, decided, !!booking && current);
   if (!current) return notAskedAgain(decisionIn(decision));
   return booking
     ? finding("good", "What you entered is in your statement", decided)
     : finding("warn", "The reference is in your statement. Now compare the amount", decided);
 }
 
-function unpaid(entry: Entry, decided: string): Finding {
+/** Whether the worker may say what their bank booked for it. */
+export function takesBooking(entry: Entry): boolean {
+  const neverBooked = ["cancelled", "rejected", "recorded"].includes(outcomeOf(entry));
+  return standsPaid(entry) || (neverBooked && !!entry.opened && !entry.outside);
+}
+
+/** @param booked whether the worker says that their bank booked it. An email has its reference too. */
+function unpaid(entry: Entry, decided: string, booked: boolean): Finding {
   const outcome = outcomeOf(entry);
   switch (outcome) {
     case "cancelled":
     case "rejected":
     case "recorded":
+      return booked
+        ? finding(
+            "bad",
+            "This should not be on your bank statement",
+            decided,
+            "Ask your bank why it acted.",
+          )
+        : finding(
+            "warn",
+            "No money moved for this",
+            decided,
+            "If your bank did book it, enter what it booked.",
+          );
     case "not_sent":
       return finding(
-        outcome === "not_sent" ? "warn" : "bad",
+        "warn",
         "This should not be on your bank statement",
         decided,
         "Check again in a minute. If it stays so, ask your bank why it acted.",

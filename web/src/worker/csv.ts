@@ -45,7 +45,7 @@ function cellsOf(catalogue: Catalogue, entry: Entry): Row {
     lane: entry.window.lane,
     slot: entry.leaf.slot,
     ordinal: entry.leaf.ordinal,
-    outcome: quoted(outcomeOf(entry) + (entry.outside ? ` (${OUTSIDE})` : "")),
+    outcome: quoted(outcomeOf(entry) + (entry.outside ? ` (${OUTSIDE[entry.outside]})` : "")),
     returned_minor: returnedOf(entry) || '""',
     local_date: quoted(localDate(entry.window.sealedUtcMs)),
     paid: carriedOut(entry, "pay"),
@@ -84,15 +84,38 @@ function heldCell([currency, minor]: Held): string {
   return (minor < 0n ? "-" : "") + majorUnits(Math.abs(Number(minor)), currency);
 }
 
+/** What the entries that were not chosen did to holds, so that the column still adds up. */
+function otherRows(columns: string[], changes: Held[]): Row[] {
+  const sums = new Map<string, bigint | null>();
+  for (const [currency, minor] of changes) {
+    const before = sums.has(currency) ? (sums.get(currency) ?? null) : 0n;
+    sums.set(currency, before === null || minor === null ? null : before + minor);
+  }
+  return [...sums]
+    .filter(([, minor]) => minor !== 0n)
+    .map((sum) => ({
+      ...Object.fromEntries(columns.map((name) => [name, asText()])),
+      kind: quoted("other_decisions"),
+      currency: asText(sum[0]),
+      held: heldCell(sum),
+    }));
+}
+
 /** Oldest first. There must be at least one entry. */
 export function csvOf(catalogue: Catalogue, entries: Entry[]): string {
   const holds = new Holds();
   const chosen = new Set(entries);
+  const unchosen: Held[] = [];
   const rows = [...catalogue.entries].reverse().flatMap((entry) => {
     const told = toldOf(entry);
     const change = told && holds.add(told);
+    if (change && !chosen.has(entry)) unchosen.push(change);
     return chosen.has(entry) ? rowsOf(catalogue, entry, change) : [];
   });
-  const lines = [Object.keys(rows[0] ?? {}).map(quoted), ...rows.map(Object.values)];
+  const columns = Object.keys(rows[0] ?? {});
+  const lines = [
+    columns.map(quoted),
+    ...[...rows, ...otherRows(columns, unchosen)].map(Object.values),
+  ];
   return BYTE_ORDER_MARK + lines.map((cells) => `${cells.join(",")}\r\n`).join("");
 }

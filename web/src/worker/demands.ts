@@ -25,7 +25,7 @@ import { card, element, fill } from "../view/dom.ts";
 import { followDemand, type Settled } from "../watch/followDemand.ts";
 import type { Watches } from "../watch/watches.ts";
 import type { Opened } from "./open.ts";
-import { forgetDemand, rememberDemand } from "./openDemands.ts";
+import { forgetDemand, openDemands, rememberDemand } from "./openDemands.ts";
 import { staleAndAnswered } from "./verdict.ts";
 
 type Answered = Extract<Settled, { state: "answered" }>;
@@ -98,79 +98,97 @@ export async function demandInclusion(
   return undefined;
 }
 
+/** A part of a statement that was just fetched. */
+export type Fetched = Opened & { passbook: Passbook; statement: Statement };
+
+export function isFetched(part: Opened): part is Fetched {
+  return !!part.passbook && !!part.statement;
+}
+
+/** Whether the board can make the operator show something that this part lacks. */
+export function isDemandable(part: Fetched): boolean {
+  return !part.countFell && nextWanted(part.statement).length > 0;
+}
+
 /**
  * Takes up the demands that were still open when the page was last closed, and goes on as that
  * page would have.
  */
-export async function resumeDemands(
-  opened: Opened,
-  passbook: Passbook,
-  statement: Statement,
-  demands: Demand[],
-  out: HTMLElement,
-): Promise<void> {
+export async function resumeDemands(parts: Fetched[], out: HTMLElement): Promise<void> {
   const ownPlace = () => out.appendChild(element("div", ""));
-  const wanted = demands.flatMap((demand) => wantedIn(demand) ?? []);
+  const open = new Map(parts.map((part) => [part, openDemands(part.passbook.tag)]));
+  const wanted = (part: Fetched) => (open.get(part) ?? []).flatMap((each) => wantedIn(each) ?? []);
   await Promise.all([
-    wanted.length > 0 && demandMissing(opened, passbook, statement, ownPlace(), wanted),
-    ...demands.map(async (demand) => {
-      const part = receiptIn(demand);
-      const conviction =
-        part && (await demandInclusion(opened.watches, part, passbook.tag, ownPlace()));
-      if (conviction) noteConvictions(statement, [conviction]);
-    }),
+    parts.some((part) => wanted(part).length > 0) && demandMissing(parts, ownPlace(), wanted),
+    ...[...open].flatMap(([{ watches, passbook, statement }, demands]) =>
+      demands.map(async (demand) => {
+        const part = receiptIn(demand);
+        const conviction = part && (await demandInclusion(watches, part, passbook.tag, ownPlace()));
+        if (conviction) noteConvictions(statement, [conviction]);
+      }),
+    ),
   ]);
 }
 
-function convictedCard(): HTMLElement {
-  return card(
-    "bad",
-    "Your demand ended in a conviction",
-    "The operator did not show in time what you asked for.",
-  );
+/**
+ * Demands what any part lacks, side by side, and tells how that ended once all have.
+ * @param filed a part's demands from before a reload
+ */
+export async function demandMissing(
+  parts: Fetched[],
+  out: HTMLElement,
+  filed: (part: Fetched) => Wanted[] = () => [],
+): Promise<void> {
+  const ends = (await Promise.all(parts.map((part) => demandFor(part, out, filed(part))))).flat();
+  fill(out, endingCard(parts, ends));
 }
 
-/** Demands the newest count of each lane that lacks one, then each missing decision. The answers go into the statement. */
-export async function demandMissing(
-  opened: Opened,
-  passbook: Passbook,
-  statement: Statement,
-  out: HTMLElement,
-  first = nextWanted(statement),
-): Promise<void> {
-  for (let wanted = first; wanted.length > 0; wanted = nextWanted(statement)) {
+/**
+ * Demands the newest count of each lane that lacks one, then each missing decision. The answers go
+ * into the statement. Gives the demands that ended otherwise.
+ */
+async function demandFor(part: Fetched, out: HTMLElement, filed: Wanted[]): Promise<Settled[]> {
+  const { watches, passbook, statement } = part;
+  let wanted = filed.length > 0 ? filed : nextWanted(statement);
+  for (; wanted.length > 0 && !part.countFell; wanted = nextWanted(statement)) {
     const ends = await Promise.all(
       wanted.map(async (asked) => {
         const demand = entryDemand(asked.lane, passbook.tag, asked.ordinal, asked.windows);
-        const settled = await follow(opened.watches, passbook.tag, demand, out);
+        const settled = await follow(watches, passbook.tag, demand, out);
         if (settled.state === "convicted") noteConvictions(statement, [settled.conviction]);
         if (settled.state === "answered" && !addAnswer(statement, asked, settled, passbook))
-          opened.countFell = true;
+          part.countFell = true;
         return settled;
       }),
     );
-    const refused = ends.find((end) => end.state === "refused");
-    if (ends.some((end) => end.state === "convicted")) return fill(out, convictedCard());
-    if (opened.countFell)
-      return fill(
-        out,
-        card(
-          "bad",
-          "The operator contradicted itself",
-          "It answered with a lower count than it sealed before.",
-        ),
-      );
-    if (refused) return fill(out, refusalCard(refused.detail));
+    const unanswered = ends.filter((end) => end.state !== "answered");
+    if (unanswered.length > 0) return unanswered;
   }
-  fill(
-    out,
-    card(
-      "good",
-      "Your demand was answered",
-      verdictOn(statement).unfetched.length > 0
-        ? "Part of your statement could not be loaded, so check it again."
-        : "What was missing was shown on the board, and is now in this statement.",
-    ),
+  return [];
+}
+
+function endingCard(parts: Fetched[], unanswered: Settled[]): HTMLElement {
+  const refused = unanswered.find((end) => end.state === "refused");
+  if (unanswered.some((end) => end.state === "convicted"))
+    return card(
+      "bad",
+      "Your demand ended in a conviction",
+      "The operator did not show in time what you asked for.",
+    );
+  if (parts.some((part) => part.countFell))
+    return card(
+      "bad",
+      "The operator contradicted itself",
+      "It answered with a lower count than it sealed before.",
+    );
+  if (refused) return refusalCard(refused.detail);
+  const isPartial = parts.some(({ statement }) => verdictOn(statement).unfetched.length > 0);
+  return card(
+    isPartial ? "warn" : "good",
+    "Your demand was answered",
+    isPartial
+      ? "Part of your statement could not be loaded, so check it again."
+      : "What was missing was shown on the board, and is now in this statement.",
   );
 }
 

@@ -126,7 +126,7 @@ export class EntryList {
       byId("totals"),
       ...totalsView(
         entries,
-        this.catalogue.heldAtMost,
+        this.catalogue,
         Boolean(terms),
         (entry) =>
           entry.opened?.decision.kind === "clawback" &&

@@ -1,8 +1,8 @@
 // A worker's link as it arrives: escaped, wrapped, broken over lines, or inside a sentence.
 import { hexToBytes } from "@noble/hashes/utils.js";
 
-/** A joint link first says how many passbooks it has, so that one that was cut is refused. */
-const PASSBOOKS = /of(\d{1,3})(?:\.at(\d{1,4}))?(?:\.twp1\.[\w-]{0,48})+|twp1\.[\w-]{0,48}/;
+/** A joint link first says how many passbooks it has, so that one that was cut or damaged is refused. */
+const PASSBOOKS = /(?:of(\d{1,3})(?:\.at(\d{1,4}))?\.)?twp1\.[\w-]{0,48}(?:\.twp1\.[\w-]{0,48})*/;
 const PASSBOOK = /twp1\.[\w-]*/g;
 const WATCHES = /watches=([\w-]{22})/;
 const LAST_ORIGIN = /^.*(https?:\/\/[^/?#]+)/i;
@@ -32,13 +32,14 @@ export function readLink(text: string): Link {
 
 /** None if the link does not have as many as it says. */
 export function passbooksIn({ passbook = "" }: Link): string[] {
-  const found = [...(passbook.match(PASSBOOK) ?? [])];
+  const found = [...new Set(passbook.match(PASSBOOK))];
   return found.length === Number(PASSBOOKS.exec(passbook)?.[1] ?? 1) ? found : [];
 }
 
-/** Whether the link was made for every bank, when there were fewer. */
-export function lacksOneOf(banks: number, { passbook = "" }: Link): boolean {
-  return banks > Number(PASSBOOKS.exec(passbook)?.[2] ?? banks);
+/** How many banks there were, if the link was made for them all. */
+export function banksOf({ passbook = "" }: Link): number | undefined {
+  const banks = PASSBOOKS.exec(passbook)?.[2];
+  return banks === undefined ? undefined : Number(banks);
 }
 
 function unescaped(text: string): string {

@@ -6,18 +6,26 @@ import type { Entry } from "../verify/history.ts";
 import type { PublicReceipt } from "../verify/receipt.ts";
 import { saveStatement } from "../verify/saved.ts";
 import { entriesOf, noteConvictions, verdictOn } from "../verify/statement.ts";
+import type { Trust } from "../verify/trust.ts";
 import { type Bytes, Invalid, same, Unreadable } from "../verify/wire.ts";
 import { convictionCard } from "../view/conviction.ts";
 import { button, byId, type Child, card, download, element, fill } from "../view/dom.ts";
 import { datedName, entryWords } from "../view/words.ts";
 import { fetchOutcomesAgain } from "../watch/fetchOutcomes.ts";
-import { confirm, fetchCertificate, fetchRecord } from "../watch/fetchStatement.ts";
+import { fetchCertificate, fetchRecord } from "../watch/fetchStatement.ts";
 import { noAnswer, Unreachable } from "../watch/watch.ts";
 import { checkCards, expireResults } from "./check.ts";
-import { demandInclusion, demandMissing, resumeDemands } from "./demands.ts";
+import {
+  demandInclusion,
+  demandMissing,
+  isDemandable,
+  isFetched,
+  resumeDemands,
+} from "./demands.ts";
 import { EntryList } from "./entries.ts";
 import { passbooksIn, readLink } from "./link.ts";
 import {
+  confirmParts,
   isOutOfDate,
   knownOrigins,
   type Opened,
@@ -30,7 +38,7 @@ import {
 } from "./open.ts";
 import { openDemands } from "./openDemands.ts";
 import { otherAddresses, sourcesView } from "./sources.ts";
-import { failureCard, jointVerdictCard, staleAndAnswered, wrongsIn } from "./verdict.ts";
+import { failureCard, jointVerdictCard, wrongsIn } from "./verdict.ts";
 
 /** The newest ones. The verdict counts them all, and the dashboard lists them. */
 const OFFENCES_SHOWN = 3;
@@ -43,14 +51,14 @@ let latest = new AbortController();
 let parts: Opened[] = [];
 let list: EntryList | undefined;
 let linkText = "";
-let demanding: Opened | undefined;
+let demanding: Opened[] | undefined;
 let shownOutOfDate = false;
 
 function show(): void {
   const [opened] = parts;
   const [statement, ...others] = statementsIn(parts);
   for (const entry of entriesOf(...statementsIn(parts)))
-    entry.outside = !!opened?.trust.mirrors.includes(entry.opened?.decision.bank ?? "");
+    entry.outside = opened && caveatOf(entry, opened.trust);
   const fragment = opened?.passbook ? `#${readLink(linkText).passbook}` : "";
   byId("statement").hidden = !statement;
   byId("check").hidden = byId("watches").hidden = !opened;
@@ -65,6 +73,12 @@ function show(): void {
   fill(byId("offences"), ...offences.slice(-OFFENCES_SHOWN).reverse().map(convictionCard));
   for (const part of ["entries", "totals"]) fill(byId(part));
   list = statement && new EntryList(statement, ...others);
+}
+
+function caveatOf({ opened }: Entry, { banks, mirrors }: Trust): Entry["outside"] {
+  const bank = opened?.decision.bank;
+  if (bank === undefined) return undefined;
+  return mirrors.includes(bank) ? "mirror" : banks.includes(bank) ? undefined : "unlisted";
 }
 
 /** Each once, oldest first. */
@@ -117,7 +131,7 @@ async function load(open: (opening: Opening) => Promise<Parts>): Promise<void> {
     const loaded = await open({ wanted, report });
     if (wanted.aborted) return;
     parts = loaded;
-    loaded.some(resume);
+    resume();
     show();
   } catch (error) {
     const failure = failureCard(error);
@@ -155,51 +169,48 @@ function setAddress(passbook: string | undefined, how: "pushState" | "replaceSta
   if (ownOrigin) history[how](passbook ?? null, "", "/");
 }
 
-function nextStep(current: Opened): Child {
-  const { passbook, statement } = current;
-  if (!passbook || !statement) return undefined;
-  const verdict = verdictOn(statement);
-  const demandable = verdict.missing.length + staleAndAnswered(verdict).length > 0;
-  if (!demandable || current.countFell) return button("Check again", () => loadLink(linkText));
-  const demand = button("Demand what is missing", async () => {
-    const place = element("div", "");
-    fill(byId("demand"), place);
+function nextStep(): Child {
+  const fetched = parts.filter(isFetched);
+  if (fetched.length === 0) return undefined;
+  if (!fetched.some(isDemandable)) return button("Check again", () => loadLink(linkText));
+  const demand = button("Demand what is missing", () => {
     demand.disabled = true;
-    demanding = current;
-    await pursue(current, place, () => demandMissing(current, passbook, statement, place));
+    return demandForAll((place) => demandMissing(fetched, place));
   });
-  demand.disabled = demanding === current;
+  demand.disabled = isDemanding();
   return demand;
 }
 
-/** Takes up the demands that this device filed earlier, and did not see to their end. Says if it has any. */
-function resume(current: Opened): boolean {
-  const { passbook, statement } = current;
-  const demands = passbook ? openDemands(passbook.tag) : [];
-  if (!passbook || !statement || demands.length === 0) return false;
+/** Takes up the demands that this device filed earlier, and did not see to their end. */
+function resume(): void {
+  const fetched = parts.filter(isFetched);
+  if (fetched.some(({ passbook }) => openDemands(passbook.tag).length > 0))
+    demandForAll((place) => resumeDemands(fetched, place));
+}
+
+function demandForAll(demand: (place: HTMLElement) => Promise<void>): Promise<void> {
   const place = element("div", "");
   fill(byId("demand"), place);
-  demanding = current;
-  pursue(current, place, () => resumeDemands(current, passbook, statement, demands, place));
-  return true;
+  demanding = parts;
+  return pursue(parts, place, () => demand(place));
 }
 
 /** Sees a demand through, and then brings the verdict up to date with whatever came of it. */
-async function pursue(current: Opened, place: HTMLElement, demand: () => Promise<void>) {
-  const { watches, passbook, statement } = current;
+async function pursue(about: Opened[], place: HTMLElement, demand: () => Promise<void>) {
+  const [first] = about;
+  if (!first) return;
+  const { watches } = first;
   try {
     await demand();
-    if (current.record)
-      current.record = (await fetchRecord(watches).catch(noAnswer)) ?? current.record;
-    if (passbook && statement && current.record)
-      await confirm(watches, passbook, current.record, statement);
+    const record = first.record && ((await fetchRecord(watches).catch(noAnswer)) ?? first.record);
+    if (record) await confirmParts(about.filter(isFetched), record);
   } catch (error) {
     fill(place, failureCard(error));
     // If this watch's answer was false, a second try must go to another.
     for (const watch of watches.inOrder.slice(0, 1)) watches.askLast(watch);
   }
-  if (demanding === current && place.parentElement === byId("demand")) demanding = undefined;
-  if (parts.includes(current)) show();
+  if (demanding === about && place.parentElement === byId("demand")) demanding = undefined;
+  if (parts.includes(first)) show();
 }
 
 function receiptButton(current: Opened, receipt: PublicReceipt, place: HTMLElement): Child {
@@ -212,7 +223,7 @@ function receiptButton(current: Opened, receipt: PublicReceipt, place: HTMLEleme
   };
   return (
     current.watches.inOrder.length > 0 &&
-    button("Demand proof on the board", () => pursue(current, place, demand))
+    button("Demand proof on the board", () => pursue([current], place, demand))
   );
 }
 
@@ -251,7 +262,7 @@ function checkPasted(current: Opened, mayRefresh = true): void {
 }
 
 function isDemanding(): boolean {
-  return parts.some((part) => part === demanding);
+  return parts === demanding;
 }
 
 /** Entries that are asked about at one moment share a fetch. A saved statement cannot ask. */

@@ -1,7 +1,8 @@
 // Opening a link or a saved statement.
 import type { CertifiedConviction } from "../verify/conviction.ts";
 import { type Passbook, parsePassbook } from "../verify/decision.ts";
-import { fieldsOf, listOf, parseExactly } from "../verify/fields.ts";
+import { fieldsOf, parseExactly } from "../verify/fields.ts";
+import { hashOfTags } from "../verify/joint.ts";
 import { openConviction, openStatement } from "../verify/saved.ts";
 import type { Statement } from "../verify/statement.ts";
 import { readTrust, type Trust } from "../verify/trust.ts";
@@ -9,10 +10,15 @@ import { digestOfWatches } from "../verify/watchList.ts";
 import { orUnreadable, Unreadable } from "../verify/wire.ts";
 import { isStale } from "../view/standing.ts";
 import { firstAnswer } from "../watch/asking.ts";
-import { fetchRecord, fetchStatement, type OperatorRecord } from "../watch/fetchStatement.ts";
+import {
+  confirm,
+  fetchRecord,
+  fetchStatement,
+  type OperatorRecord,
+} from "../watch/fetchStatement.ts";
 import { fetchTrust, noAnswer } from "../watch/watch.ts";
 import { Watches } from "../watch/watches.ts";
-import { type Link, lacksOneOf, passbooksIn } from "./link.ts";
+import { banksOf, type Link, passbooksIn } from "./link.ts";
 
 /** Everything that the page knows about one passbook or saved item. A link or file may have several. */
 export interface Opened {
@@ -21,8 +27,6 @@ export interface Opened {
   trustFrom: string | undefined;
   /** Only the watch that gave the list of watches says that it is the true one. */
   watchesUnproven?: boolean;
-  /** The link was made for every bank, and there are more now. */
-  lacksBanks?: boolean;
   watches: Watches;
   passbook?: Passbook;
   /** Only a statement that was just fetched has one. */
@@ -97,13 +101,24 @@ export async function openLink(link: Link, opening: Opening): Promise<Parts> {
     // A watch that served the page could as well have changed the page.
     if (from && from !== ownOrigin)
       found.watchesUnproven = !trust.file || digestOfWatches(trust.file) !== link.watches;
-    found.lacksBanks = lacksOneOf(listOf(trust.file?.banks ?? []).length, link);
     const read = (text: string) => orUnreadable(() => parsePassbook(text, trust.genesis));
-    return { opened: found, passbooks: [...new Set(passbooksIn(link))].map(read) };
+    return { opened: found, passbooks: passbooksIn(link).map(read) };
   });
   if (opened.trustFrom) lastGiven = { trust: opened.trust, from: opened.trustFrom };
   if (passbooks.length === 0) return [opened];
-  return fetchParts(opened, await fetchRecord(opened.watches), passbooks, opening);
+  const parts = await fetchParts(opened, await fetchRecord(opened.watches), passbooks, opening);
+  const banks = banksOf(link);
+  const tags = hashOfTags(passbooks.map(({ tag }) => tag));
+  if (passbooks.length > 1 || banks !== undefined)
+    for (const [at, statement] of statementsIn(parts).entries())
+      statement.joint = {
+        part: at + 1,
+        parts: parts.length,
+        tags,
+        banks,
+        banks_known: opened.trust.banks.length,
+      };
+  return parts;
 }
 
 /** All are as of one certificate. */
@@ -120,16 +135,30 @@ async function fetchParts(
   }));
   const progress = new Map<Opened, [number, number]>();
   const sum = (at: 0 | 1) => [...progress.values()].reduce((all, each) => all + each[at], 0);
-  const waiting = parts.values();
-  const fetchInTurn = async () => {
-    for (const part of waiting)
-      part.statement = await fetchStatement(part.watches, part.passbook, record, (...figures) => {
-        progress.set(part, figures);
-        report(sum(0), sum(1));
-      });
-  };
-  await Promise.all(Array.from({ length: PASSBOOKS_AT_ONCE }, fetchInTurn));
+  await inTurns(parts, async (part) => {
+    part.statement = await fetchStatement(part.watches, part.passbook, record, (...figures) => {
+      progress.set(part, figures);
+      report(sum(0), sum(1));
+    });
+  });
   return parts as Opened[] as Parts;
+}
+
+/** Asks the watches and the board about the parts again, as after a demand. */
+export function confirmParts(parts: Opened[], record: OperatorRecord): Promise<void> {
+  return inTurns(parts, async (part) => {
+    part.record = record;
+    if (part.passbook && part.statement)
+      await confirm(part.watches, part.passbook, record, part.statement);
+  });
+}
+
+async function inTurns<T>(parts: T[], work: (part: T) => Promise<void>): Promise<void> {
+  const waiting = parts.values();
+  const takeTurns = async () => {
+    for (const part of waiting) await work(part);
+  };
+  await Promise.all(Array.from({ length: PASSBOOKS_AT_ONCE }, takeTurns));
 }
 
 /** A joint statement is saved as one statement a line. */

@@ -4,7 +4,7 @@ import type { Entry } from "../verify/history.ts";
 import type { Held } from "../verify/holds.ts";
 import { type Total, totalsOf } from "../verify/statement.ts";
 import { type Child, element } from "../view/dom.ts";
-import { KINDS, money, OUTSIDE, outcomeWords } from "../view/words.ts";
+import { byCaveat, KINDS, money, outcomeWords } from "../view/words.ts";
 
 const HEADINGS = {
   pay: "Paid to you",
@@ -19,15 +19,17 @@ const HEADINGS = {
  */
 export function totalsView(
   all: Entry[],
-  heldAtMost: Held[],
+  { heldAtMost, entries: everyEntry }: { heldAtMost: Held[]; entries: Entry[] },
   selection: boolean,
   takesOfHold: (entry: Entry) => boolean,
 ): Child[] {
   const entries = all.filter(({ outside }) => !outside);
-  const outside = totalsOf(all.filter(({ outside }) => outside));
   const totals = totalsOf(entries);
   const recordedHolds = totals.filter(
     ({ kind, outcome }) => kind === "hold" && outcome === "recorded",
+  );
+  const holds = everyEntry.filter(
+    ({ opened }) => opened?.decision.kind === "hold" && heldAtMost.length > 0,
   );
   const fromHolds = new Set(entries.filter(takesOfHold));
   const figures = KIND_CODES.flatMap((kind) => {
@@ -59,6 +61,9 @@ export function totalsView(
           : heldWords(minor, currency, selection),
       ),
     ),
+    ...byCaveat(holds).map(([words]) =>
+      element("p", "detail", `What is still held takes in holds ${words}.`),
+    ),
     rest.length + partsBack.length + kept.length > 0 &&
       element(
         "table",
@@ -68,17 +73,20 @@ export function totalsView(
         ...kept.map((total) => restRow(total, "kept out of a hold")),
         ...rest.map((total) => restRow(total)),
       ),
-    outside.length > 0 &&
-      element(
-        "table",
-        "rest outside",
-        element("caption", "", `Not counted above: ${OUTSIDE}`),
-        ...outside.map((total) =>
-          restRow(total, outcomeWords(total.outcome, total.kind).label.toLowerCase()),
-        ),
-        ...outside.filter((total) => total.returnedMinor > 0).map(partBackRow),
-      ),
+    ...byCaveat(all).map(([words, some]) => outsideTable(words, totalsOf(some))),
   ];
+}
+
+function outsideTable(words: string, totals: Total[]): HTMLElement {
+  return element(
+    "table",
+    "rest outside",
+    element("caption", "", `Not counted above: ${words}`),
+    ...totals.map((total) =>
+      restRow(total, outcomeWords(total.outcome, total.kind).label.toLowerCase()),
+    ),
+    ...totals.filter((total) => total.returnedMinor > 0).map(partBackRow),
+  );
 }
 
 /**

@@ -1,24 +1,29 @@
 // The one verdict at the top of the page. Everything that the page knows goes into it.
 import { type Entry, type Gap, outcomeOf } from "../verify/history.ts";
+import { type JointVerdict, jointVerdictOn } from "../verify/joint.ts";
 import { asOfMs, entriesOf, type Statement, type Verdict, verdictOn } from "../verify/statement.ts";
 import { Invalid, Unreadable } from "../verify/wire.ts";
 import { type Child, card, element } from "../view/dom.ts";
 import { standingOf } from "../view/standing.ts";
-import { accountOf, count, describe, OUTSIDE, outcomeWords, when } from "../view/words.ts";
+import { accountOf, byCaveat, count, describe, outcomeWords, when } from "../view/words.ts";
 import { Unreachable } from "../watch/watch.ts";
 import { isOutOfDate, type Opened, statementsIn } from "./open.ts";
 
 const NOT_COMPLETE = "This statement is not complete";
 
+const LACKS_BANKS =
+  "The platform has added a bank since your link was made, and whatever it paid you there would not show. Ask it for a new link.";
+
 const GRAVEST_FIRST = ["bad", "warn", "good"];
 
 /** A joint statement is complete only if each part is. Otherwise its gravest part speaks for it. */
-export function jointVerdictCard(parts: Opened[], actionFor: (part: Opened) => Child): Child {
+export function jointVerdictCard(parts: Opened[], action: () => Child): Child {
   const statements = statementsIn(parts);
+  const joint = jointVerdictOn(statements, parts[0]?.trust.banks ?? []);
   const cards = parts.flatMap((part) => {
     const { statement } = part;
     if (!statement) return [];
-    const made = verdictCard(statement, part, actionFor(part), statements);
+    const made = verdictCard(statement, part, action(), statements, joint);
     const rank = GRAVEST_FIRST.findIndex((tone) => made.classList.contains(tone));
     return { made, rank, statement, isWhole: verdictOn(statement).complete };
   });
@@ -36,24 +41,27 @@ export function jointVerdictCard(parts: Opened[], actionFor: (part: Opened) => C
 }
 
 /** @param all the parts of the joint statement to which it belongs */
-export function verdictCard(
+function verdictCard(
   statement: Statement,
   opened: Opened,
   action: Child,
-  all = [statement],
+  all: Statement[],
+  joint: JointVerdict,
 ): HTMLElement {
   const verdict = verdictOn(statement);
   const { record } = opened;
   const entries = entriesOf(...all);
   const asOf = when(Math.min(...all.map((each) => asOfMs(each))));
-  const outside = entries.filter((entry) => entry.outside).length;
   const wrongs = wrongsIn(verdict, opened);
-  const holes = holesIn(statement, verdict);
+  const holes = [...holesIn(statement, verdict), ...holesBetweenParts(joint)];
   const rest = [
     verdict.later > 0 &&
       `${count(verdict.later, "decision")} from after that time ${verdict.later === 1 ? "is" : "are"} listed too, and others may be absent.`,
     ...unpaidIn(entries, statement),
-    outside > 0 && `${count(outside, "decision")} went ${OUTSIDE}.`,
+    ...byCaveat(entries).map(
+      ([words, some]) =>
+        `${count(some.length, "decision")} ${some[0]?.outside === "mirror" ? "went" : "stood"} ${words}.`,
+    ),
     recordText(verdict, opened),
     action,
   ];
@@ -91,7 +99,7 @@ export function verdictCard(
       "No watch answered for part of it, so the list and its totals are partial. That says nothing against the operator. Check your connection.",
       action,
     );
-  if (!verdict.whole || statement.unlistedSigner)
+  if (!verdict.whole || statement.unlistedSigner || joint.unsized || joint.lacksPartsOf)
     return card("warn", NOT_COMPLETE, ...holes, old && oldText, ...rest);
   if (old && statement.version > 1)
     return card(
@@ -130,14 +138,8 @@ export function verdictCard(
       listed,
       ...rest,
     );
-  if (opened.lacksBanks)
-    return card(
-      "warn",
-      "Your link is older than one of the banks",
-      "The platform has added a bank since, and whatever it paid you there would not show. Ask it for a new link.",
-      listed,
-      ...rest,
-    );
+  if (joint.lacksBanks)
+    return card("warn", "Your link is older than one of the banks", LACKS_BANKS, listed, ...rest);
   if (entries.length === 0)
     return card(
       "warn",
@@ -146,7 +148,47 @@ export function verdictCard(
       "A link for the wrong account or bank looks the same. Check this link against a line of your bank statement.",
       ...rest,
     );
+  if (joint.withNothing.length > 0)
+    return card(
+      "warn",
+      "Nothing found for one of your accounts",
+      nothingIn(joint.withNothing, all),
+      "A link for the wrong account or bank looks the same. If you were paid elsewhere, check this link against a line of that account's bank statement.",
+      listed,
+      ...rest,
+    );
+  if (entries.some((entry) => entry.outside === "unlisted"))
+    return card(
+      "warn",
+      "The list is whole, but your trust.json is older than one of its banks",
+      "What that bank reports may be only the platform's word. Get a newer trust.json.",
+      listed,
+      ...rest,
+    );
+  if (entries.some((entry) => outcomeOf(entry) === "unknown"))
+    return card("warn", "The list is whole, but not every outcome is known", listed, ...rest);
   return card("good", "Complete and verified", listed, ...rest);
+}
+
+function nothingIn(places: number[], all: Statement[]): string {
+  const runs = places
+    .filter((first) => !places.includes(first - 1))
+    .map((first) => {
+      const last = places.find((place) => place >= first && !places.includes(place + 1));
+      return last === first ? `${first}` : `${first} to ${last}`;
+    });
+  const found = all.flatMap((statement) => accountOf(statement) ?? []).join(" and ");
+  return `Nothing is listed under your link's ${places.length === 1 ? "passbook" : "passbooks"} ${runs.join(", ")}, so for any other account than ${found}.`;
+}
+
+function holesBetweenParts({ unsized, lacksPartsOf, lacksBanks }: JointVerdict): string[] {
+  return [
+    unsized &&
+      "This file does not say how many parts and banks its link had, so it may lack some. Open your link to get a new one.",
+    lacksPartsOf &&
+      `It should have the ${lacksPartsOf} parts of one link, and some are lacking or from another. Open your link to get a new one.`,
+    lacksBanks && LACKS_BANKS,
+  ].filter((sentence) => typeof sentence === "string");
 }
 
 /** What the operator provably did to this account. */

@@ -6,6 +6,7 @@ import java.util.Optional;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.wire.InvalidException;
 import picocli.CommandLine.Option;
 
 /**
@@ -43,6 +44,14 @@ final class Booking {
     } else if (!direction.matches("in|out")) {
       throw new Failure(
           Exit.USAGE, "--direction must be in or out", "Give in for money that you received.");
+    }
+    try {
+      var _ = Decision.decimalsOf(currency.toUpperCase(Locale.ROOT));
+    } catch (InvalidException unknown) {
+      throw new Failure(
+          Exit.USAGE,
+          "--currency is no currency's code",
+          "Give its three letters, such as EUR or JPY.");
     }
   }
 

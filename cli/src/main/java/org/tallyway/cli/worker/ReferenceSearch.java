@@ -32,8 +32,10 @@ final class ReferenceSearch implements StatementSink {
    * What the statement has under a reference.
    *
    * @param became its outcome in words
+   * @param byBank whether that is a bank's word
    */
-  record Listed(Optional<Decision> decision, PaymentOutcome outcome, String became) {
+  record Listed(
+      Optional<Decision> decision, PaymentOutcome outcome, String became, boolean byBank) {
     String described() {
       return decision.map(Words::decision).orElse("it cannot be read") + ". It is " + became + ".";
     }
@@ -42,12 +44,14 @@ final class ReferenceSearch implements StatementSink {
   private final BankLines pasted;
   private final Optional<Booking> booking;
   private final Genesis genesis;
+  private final Banks banks;
   private final Set<Reference> wanted;
   private final Map<Reference, Listed> found = new HashMap<>();
   private final Map<Integer, Long> lastCountedWindow = new HashMap<>();
   private final List<Finding> findings = new ArrayList<>();
 
-  ReferenceSearch(String text, Optional<Booking> booking, Genesis genesis) {
+  ReferenceSearch(String text, Optional<Booking> booking, Genesis genesis, Banks banks) {
+    this.banks = banks;
     this.booking = booking;
     booking.ifPresent(Booking::requireWellFormed);
     this.genesis = genesis;
@@ -83,7 +87,10 @@ final class ReferenceSearch implements StatementSink {
       // The bank's line may be that of the part which came back.
       PaymentOutcome outcome =
           entry.returnedMinor() > 0 ? PaymentOutcome.RETURNED : entry.outcome();
-      list(entry.reference(), new Listed(entry.decision(), outcome, Words.outcome(entry)));
+      list(
+          entry.reference(),
+          new Listed(
+              entry.decision(), outcome, banks.outcome(entry), banks.caveat(entry).isEmpty()));
     }
   }
 
@@ -144,7 +151,12 @@ final class ReferenceSearch implements StatementSink {
                 decision ->
                     booking
                         .flatMap(booked -> booked.differenceFrom(decision))
-                        .or(() -> faultOf(entry.outcome())))
+                        .or(
+                            () ->
+                                entry.byBank()
+                                    ? faultOf(entry.outcome())
+                                    : Optional.of(
+                                        "is in the statement, but CHECK BY HAND: no bank has confirmed it")))
             .orElse(Optional.of("should NOT be on a bank statement"));
     String logged = ". The log has: " + entry.described();
     if (fault.isPresent()) {

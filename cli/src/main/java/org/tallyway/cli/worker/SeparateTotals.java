@@ -3,39 +3,42 @@ package org.tallyway.cli.worker;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import org.tallyway.client.statement.StatementEntry;
 import org.tallyway.client.statement.Totals;
 
-/** A statement's totals, with those of mirror banks apart: no bank has confirmed them. */
+/** A statement's totals, with those that no bank is known to have confirmed apart. */
 final class SeparateTotals {
-  static final String OUTSIDE = "outside Tallyway, on the platform's word";
-
-  private final Set<String> mirrors;
+  private final Banks banks;
   private final Totals real = new Totals();
-  private final Totals outside = new Totals();
+  private final Map<String, Totals> byCaveat = new TreeMap<>();
 
-  SeparateTotals(Set<String> mirrors) {
-    this.mirrors = mirrors;
+  SeparateTotals(Banks banks) {
+    this.banks = banks;
   }
 
-  static boolean isOutside(StatementEntry entry, Set<String> mirrors) {
-    return entry.decision().filter(decision -> mirrors.contains(decision.bank())).isPresent();
-  }
-
-  /** Says whether the entry is of a mirror bank. */
-  boolean add(StatementEntry entry) {
-    boolean isOutside = isOutside(entry, mirrors);
-    (isOutside ? outside : real).add(entry);
-    return isOutside;
+  /** Gives the entry's {@linkplain Banks#caveat caveat}. */
+  Optional<String> add(StatementEntry entry) {
+    Optional<String> caveat = banks.caveat(entry);
+    caveat.map(words -> byCaveat.computeIfAbsent(words, _ -> new Totals())).orElse(real).add(entry);
+    return caveat;
   }
 
   List<String> lines(SortedMap<String, Optional<BigInteger>> heldAtMost) {
     List<String> lines = new ArrayList<>(Words.sums(real.rows(), Words::outcome));
-    lines.addAll(Words.sums(outside.rows(), outcome -> outcome.code() + " " + OUTSIDE));
+    byCaveat.forEach(
+        (words, totals) ->
+            lines.addAll(Words.sums(totals.rows(), its -> Banks.outcome(its, Optional.of(words)))));
     Words.stillHeld(heldAtMost).forEach(lines::add);
+    byCaveat.forEach(
+        (words, totals) -> {
+          if (!totals.heldAtMost(true).isEmpty()) {
+            lines.add("What is still held takes in holds " + words + ".");
+          }
+        });
     return lines;
   }
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,8 +25,6 @@ import org.tallyway.client.demand.BoardSubmitter;
 import org.tallyway.client.demand.CaseBuilder;
 import org.tallyway.client.saved.SavedJson;
 import org.tallyway.client.statement.StatementFile;
-import org.tallyway.client.statement.StatementSink;
-import org.tallyway.client.statement.Witnesses;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.demand.Filing;
@@ -131,23 +130,25 @@ public final class SlashCommand extends Subcommand {
   void read(Status status) throws IOException {
     Genesis genesis = target.trust().genesis();
     List<Input> inputs = new ArrayList<>();
-    List<Input> statements = new ArrayList<>();
+    List<SavedStatement> statements = new ArrayList<>();
     try {
       for (String file : files) {
         var input = new Input(file);
         inputs.add(input);
+        var places = new AtomicInteger();
         input.forEach(
             (item, line) -> {
               if (StatementFile.isStatement(item)) {
-                if (verifies(input, file)) {
-                  statements.add(input);
+                var statement = new SavedStatement(input.path(), places.getAndIncrement(), line);
+                if (verifies(statement, file)) {
+                  statements.add(statement);
                 }
               } else {
                 take(item, file + ", line " + line, status, genesis);
               }
             });
       }
-      cases.addStatements(statements, this::verify);
+      cases.addStatements(statements, (each, sink) -> each.verify(target.trust(), sink));
     } finally {
       for (Input input : inputs) {
         input.close();
@@ -156,22 +157,19 @@ public final class SlashCommand extends Subcommand {
   }
 
   /** It is read once for this alone, so that no case rests on the first part of a false one. */
-  private boolean verifies(Input statement, String file) throws IOException {
+  private boolean verifies(SavedStatement statement, String file) throws IOException {
     try {
-      verify(statement, _ -> {});
+      statement.verify(target.trust(), _ -> {});
       return true;
     } catch (InvalidException forged) {
       err()
           .println(
               "Passing over %s: the statement does not verify: %s. Fetch it again."
-                  .formatted(file, forged.getMessage()));
+                  .formatted(
+                      statement.place() == 0 ? file : file + ", line " + statement.line(),
+                      forged.getMessage()));
       return false;
     }
-  }
-
-  private void verify(Input statement, StatementSink sink) throws IOException {
-    StatementFile.verify(
-        statement.path(), target.trust().charter(), Witnesses.keysIn(target.trust()), sink);
   }
 
   /** One unusable item does not keep the others from the board. */

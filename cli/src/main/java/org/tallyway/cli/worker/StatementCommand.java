@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
@@ -29,6 +28,7 @@ import org.tallyway.client.board.Progress;
 import org.tallyway.client.board.json.ProgressJson;
 import org.tallyway.client.statement.ConvictionSource;
 import org.tallyway.client.statement.HistorySource;
+import org.tallyway.client.statement.JointPart;
 import org.tallyway.client.statement.JointPassbook;
 import org.tallyway.client.statement.StatementEntry;
 import org.tallyway.client.statement.StatementFetcher;
@@ -112,19 +112,19 @@ public final class StatementCommand extends Subcommand {
     }
     Genesis genesis = target.trust().genesis();
     JointPassbook passbooks = passbooks(genesis);
+    Banks banks = Banks.in(target.trust());
     Optional<ReferenceSearch> search =
         Optional.ofNullable(reference)
-            .map(text -> new ReferenceSearch(text, Optional.ofNullable(booking), genesis));
+            .map(text -> new ReferenceSearch(text, Optional.ofNullable(booking), genesis, banks));
     Optional<PublicPart> given = receipt(passbooks);
     try (var deployment = new Deployment(target);
         Draft jsonFile = saved == null ? null : Draft.replacingOnly(SAVED_BEGINNING, saved);
         Draft csvFile = csv == null ? null : Draft.replacingOnly(CSV_BEGINNING, csv)) {
-      Set<String> mirrors = target.trust().mirrorBankNames();
-      var joint = new JointStatement(passbooks.lacksOneOf(target.trust().bankNames()));
+      var joint = new JointStatement(banks);
       Optional<StatementCsv> table =
           csvFile == null
               ? Optional.empty()
-              : Optional.of(new StatementCsv(csvFile.writer(), genesis, mirrors));
+              : Optional.of(new StatementCsv(csvFile.writer(), genesis, banks));
       boolean lists = !json && search.isEmpty();
       List<StatementSink> shared = new ArrayList<>(search.stream().toList());
       if (passbooks.isSingle()) {
@@ -132,20 +132,22 @@ public final class StatementCommand extends Subcommand {
         table.ifPresent(shared::add);
         shared.addAll(
             lists
-                ? List.of(new StatementText(out(), genesis, new SeparateTotals(mirrors)))
+                ? List.of(new StatementText(out(), genesis, new SeparateTotals(banks)))
                 : List.of());
-      } else {
-        shared.add(joint);
       }
       Optional<Certificate> fresh = deployment.freshCertificate();
       List<Fetched> parts = new ArrayList<>();
       for (Passbook passbook : passbooks.parts()) {
         List<StatementSink> sinks = new ArrayList<>(shared);
+        Optional<JointPart> part = JointPart.of(passbooks, parts.size() + 1, banks.listed().size());
+        if (part.isPresent()) {
+          sinks.add(joint.part(part));
+        }
         if (json) {
-          sinks.add(new StatementWriter(out(), genesis));
+          sinks.add(new StatementWriter(out(), genesis, part));
         }
         if (jsonFile != null) {
-          sinks.add(new StatementWriter(jsonFile.writer(), genesis));
+          sinks.add(new StatementWriter(jsonFile.writer(), genesis, part));
         }
         parts.add(fetch(deployment, fresh, passbook, given, sinks));
       }
@@ -185,8 +187,7 @@ public final class StatementCommand extends Subcommand {
       }
     }
     if (lists) {
-      joint.printList(
-          out(), target.trust().genesis(), new SeparateTotals(target.trust().mirrorBankNames()));
+      joint.printList(out(), target.trust().genesis());
     }
     joint.verdict().forEach(words::println);
   }

@@ -8,7 +8,6 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
@@ -55,16 +54,12 @@ final class StatementCsv implements StatementSink {
 
   private final CSVPrinter out;
   private final Genesis genesis;
-  private final Set<String> mirrors;
+  private final Banks banks;
   private final Holds holds = new Holds();
 
-  StatementCsv(Writer file, Genesis genesis) throws IOException {
-    this(file, genesis, Set.of());
-  }
-
-  /** What a mirror bank reports is in no column of sums but {@code held}. */
-  StatementCsv(Writer file, Genesis genesis, Set<String> mirrors) throws IOException {
-    this.mirrors = mirrors;
+  /** What no bank is known to have confirmed is in no column of sums but {@code held}. */
+  StatementCsv(Writer file, Genesis genesis, Banks banks) throws IOException {
+    this.banks = banks;
     file.write(SpreadsheetText.BYTE_ORDER_MARK);
     out =
         new CSVPrinter(file, CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.NON_NUMERIC).get());
@@ -98,8 +93,7 @@ final class StatementCsv implements StatementSink {
         entry.lane(),
         entry.leaf().slot(),
         entry.leaf().ordinal(),
-        entry.outcome().code()
-            + (SeparateTotals.isOutside(entry, mirrors) ? " (" + SeparateTotals.OUTSIDE + ")" : ""),
+        entry.outcome().code() + banks.caveat(entry).map(words -> " (" + words + ")").orElse(""),
         entry.returnedMinor() > 0 ? (Object) entry.returnedMinor() : "",
         localDate(entry),
         carriedOut(entry, Kind.PAY),
@@ -149,7 +143,7 @@ final class StatementCsv implements StatementSink {
     return entry
         .decision()
         .filter(its -> its.kind() == kind && entry.outcome() == PaymentOutcome.PAID)
-        .filter(_ -> !SeparateTotals.isOutside(entry, mirrors))
+        .filter(_ -> banks.caveat(entry).isEmpty())
         .flatMap(
             its ->
                 Money.majorUnits(

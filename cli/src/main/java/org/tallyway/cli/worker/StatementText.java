@@ -39,7 +39,7 @@ record StatementText(PrintWriter out, Genesis genesis, SeparateTotals totals)
                     what,
                     Words.partBack(entry).map(part -> "  (" + part + ")").orElse(""),
                     Words.isHidden(entry) ? "  (HIDDEN from the count)" : "",
-                    (totals.add(entry) ? "  (" + SeparateTotals.OUTSIDE + ")" : "") + ending))
+                    totals.add(entry).map(words -> "  (" + words + ")").orElse("") + ending))
             .stripTrailing());
   }
 

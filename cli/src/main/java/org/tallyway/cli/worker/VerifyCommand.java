@@ -1,18 +1,17 @@
 package org.tallyway.cli.worker;
 
-import java.io.BufferedInputStream;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.shell.Exit;
 import org.tallyway.cli.shell.Failure;
@@ -20,17 +19,14 @@ import org.tallyway.cli.shell.Subcommand;
 import org.tallyway.cli.shell.Target;
 import org.tallyway.client.saved.ItemVerifier;
 import org.tallyway.client.saved.Verified;
+import org.tallyway.client.statement.JointPart;
 import org.tallyway.client.statement.StatementEntry;
 import org.tallyway.client.statement.StatementFile;
-import org.tallyway.client.statement.StatementSink;
 import org.tallyway.client.statement.Verdict;
-import org.tallyway.client.statement.Witnesses;
-import org.tallyway.protocol.amendment.Charter;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.protocol.receipt.Reference;
-import org.tallyway.protocol.statement.Signers;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.text.Terminal;
 import picocli.CommandLine.Command;
@@ -82,8 +78,6 @@ public final class VerifyCommand extends Subcommand {
   private Exit exit = Exit.DONE;
   private boolean knowsCurrentKeys;
 
-  private boolean isJoint;
-
   @Override
   protected Exit run() throws IOException {
     knowsCurrentKeys = !offline && target.canvass().height().isPresent();
@@ -95,19 +89,21 @@ public final class VerifyCommand extends Subcommand {
                 ? null
                 : new PrintableReport(reportPath(reportFile, input), target.trust().charter())) {
       page = opened;
+      Map<SavedStatement, JsonNode> statements = new LinkedHashMap<>();
       input.forEach(
           (item, line) -> {
             try {
               if (StatementFile.isStatement(item)) {
-                checkStatement(input.path(), line, genesis);
+                statements.put(new SavedStatement(input.path(), statements.size(), line), item);
               } else {
                 describe(verifier.verify(item), ItemVerifier.isPayout(item), line, genesis);
               }
             } catch (InvalidException wrong) {
-              record(new Result(line, false, FAILED, wrong.getMessage()), null);
+              fail(line, wrong);
             }
           });
-      if (isJoint) {
+      checkStatements(statements);
+      if (!statementVerdict.isEmpty() && hasSeveralResults()) {
         statementVerdict.addFirst(summary());
       }
       if (opened != null) {
@@ -115,7 +111,7 @@ public final class VerifyCommand extends Subcommand {
       }
     }
     out().flush();
-    if (statementVerdict.isEmpty() || isJoint) {
+    if (statementVerdict.isEmpty() || hasSeveralResults()) {
       err().println(summary());
     }
     return exit;
@@ -131,6 +127,10 @@ public final class VerifyCommand extends Subcommand {
     return report;
   }
 
+  private boolean hasSeveralResults() {
+    return tally.values().stream().mapToLong(Long::longValue).sum() > 1;
+  }
+
   private String summary() {
     return tally.entrySet().stream()
         .map(each -> each.getValue() + " " + each.getKey())
@@ -138,63 +138,80 @@ public final class VerifyCommand extends Subcommand {
             Collectors.joining(", ", exit == Exit.DONE ? "Verified: " : "NOT VERIFIED: ", "."));
   }
 
-  private void checkStatement(Path path, long line, Genesis genesis) throws IOException {
-    Verdict verdict;
-    var totals = new SeparateTotals(target.trust().mirrorBankNames());
+  /** All of a file's statements are one, with one verdict. */
+  private void checkStatements(Map<SavedStatement, JsonNode> saved) throws IOException {
+    if (saved.size() == 1 && saved.values().stream().noneMatch(JointPart::isIn)) {
+      checkSingle(saved.keySet().iterator().next());
+    } else if (!saved.isEmpty()) {
+      checkJoint(saved);
+    }
+  }
+
+  /** It may be too long to keep in memory. */
+  private void checkSingle(SavedStatement saved) throws IOException {
+    Banks banks = Banks.in(target.trust());
+    var totals = new SeparateTotals(banks);
     try {
-      Charter charter = target.trust().charter();
-      Signers watches = Witnesses.keysIn(target.trust());
-      StatementSink rows = entry -> addRow(entry, totals.add(entry), genesis);
-      isJoint = isJoint || hasSecondItem(path);
-      verdict =
-          isJoint
-              ? StatementFile.verifyLine(lineOf(path, line), charter, watches, rows)
-              : StatementFile.verify(path, charter, watches, rows);
+      Verdict verdict =
+          saved.verify(
+              target.trust(),
+              entry -> {
+                var _ = totals.add(entry);
+                addRow(entry, banks);
+              });
+      tell(
+          saved.line(),
+          verdict.complete(),
+          Words.verdict(verdict),
+          totals.lines(verdict.heldAtMost()));
     } catch (InvalidException wrong) {
       if (page != null) {
         page.dropRows();
       }
-      throw wrong;
+      fail(saved.line(), wrong);
     }
-    List<String> words = new ArrayList<>(Words.verdict(verdict));
-    words.addAll(totals.lines(verdict.heldAtMost()));
-    if (!isJoint || verdict.entries() > 0 || !verdict.complete()) {
-      statementVerdict.addAll(words);
-    }
-    String status = verdict.complete() ? Claim.STATEMENT.code : "incomplete";
-    record(new Result(line, verdict.complete(), status, String.join(" ", words)), Claim.STATEMENT);
   }
 
-  /** A joint statement has each of its parts on a line of its own. */
-  private static boolean hasSecondItem(Path path) throws IOException {
-    try (InputStream in = new BufferedInputStream(Files.newInputStream(path))) {
-      for (int before = 0, last = 0, next = in.read(); next >= 0; next = in.read()) {
-        if (last == '\n') {
-          return before == '}' && next == '{';
-        }
-        before = last == '\r' ? before : last;
-        last = next;
+  private void checkJoint(Map<SavedStatement, JsonNode> saved) throws IOException {
+    Banks banks = Banks.in(target.trust());
+    var joint = new JointStatement(banks);
+    for (var part : saved.entrySet()) {
+      try {
+        var _ = part.getKey().verify(target.trust(), joint.part(JointPart.in(part.getValue())));
+      } catch (InvalidException wrong) {
+        fail(part.getKey().line(), wrong);
       }
-      return false;
+    }
+    for (StatementEntry entry : joint.entries()) {
+      addRow(entry, banks);
+    }
+    if (!joint.isEmpty()) {
+      long line = saved.keySet().iterator().next().line();
+      tell(line, joint.isComplete(), joint.verdict(), joint.totals());
     }
   }
 
-  private static String lineOf(Path path, long line) throws IOException {
-    try (Stream<String> lines = Files.lines(path)) {
-      return lines.skip(line - 1).findFirst().orElse("");
-    }
+  private void tell(long line, boolean complete, List<String> verdict, List<String> totals)
+      throws IOException {
+    statementVerdict.addAll(verdict);
+    statementVerdict.addAll(totals);
+    String status = complete ? Claim.STATEMENT.code : "incomplete";
+    record(new Result(line, complete, status, String.join(" ", statementVerdict)), Claim.STATEMENT);
   }
 
-  private void addRow(StatementEntry entry, boolean isOutside, Genesis genesis) throws IOException {
+  private void fail(long line, InvalidException wrong) throws IOException {
+    record(new Result(line, false, FAILED, wrong.getMessage()), null);
+  }
+
+  private void addRow(StatementEntry entry, Banks banks) throws IOException {
     if (page != null) {
       page.row(
-          entry.reference().format(genesis),
+          entry.reference().format(target.trust().genesis()),
           "sealed "
               + Words.time(entry.sealedAt())
               + (Words.isHidden(entry) ? ", HIDDEN from the count" : "")
               + "; "
-              + Words.outcome(entry)
-              + (isOutside ? ", " + SeparateTotals.OUTSIDE : ""),
+              + banks.outcome(entry),
           entry.decision().map(Words::decision).orElse("It cannot be read."));
     }
   }

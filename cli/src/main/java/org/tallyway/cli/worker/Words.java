@@ -107,7 +107,7 @@ final class Words {
     String form;
     if (!verdict.complete()) {
       form = "NOT COMPLETE as of %s: %s verified.";
-    } else if (!verdict.offences().isEmpty() || !verdict.brokenReceipts().isEmpty()) {
+    } else if (showsCheating(verdict)) {
       form =
           "The operator CHEATED about this account. The list is what it had sealed as of %s: %s.";
     } else if (!verdict.confirmed()) {
@@ -118,6 +118,10 @@ final class Words {
       form = "Complete and verified as of %s: %s. It covers one account at one bank.";
     }
     return form.formatted(time(verdict.asOf()), entries(verdict.entries()));
+  }
+
+  static boolean showsCheating(Verdict verdict) {
+    return !verdict.offences().isEmpty() || !verdict.brokenReceipts().isEmpty();
   }
 
   static String entries(long count) {
@@ -181,10 +185,6 @@ final class Words {
         .decision()
         .filter(_ -> entry.returnedMinor() > 0)
         .map(decision -> Money.words(entry.returnedMinor(), decision.currency()) + " came back");
-  }
-
-  static String outcome(StatementEntry entry) {
-    return outcome(entry.outcome()) + partBack(entry).map(part -> ", and " + part).orElse("");
   }
 
   static String outcome(PaymentOutcome outcome) {

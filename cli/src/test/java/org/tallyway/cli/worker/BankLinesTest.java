@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,7 @@ import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.receipt.Reference;
 
 class BankLinesTest {
+  private static final Banks BANKS = new Banks(List.of(), Set.of());
   private static final Genesis GENESIS = genesis();
   private static final String FIRST = new Reference(0, 1048593).format(GENESIS);
   private static final String SECOND = new Reference(1, 7).format(GENESIS);
@@ -53,10 +55,10 @@ class BankLinesTest {
       booking.get().currency = words.get(1);
       booking.get().direction = words.get(2);
     }
-    var search = new ReferenceSearch(text.replace("@", FIRST), booking, GENESIS);
+    var search = new ReferenceSearch(text.replace("@", FIRST), booking, GENESIS, BANKS);
     search.list(
         new Reference(0, 1048593),
-        new ReferenceSearch.Listed(Optional.of(decision), outcome, outcome.code()));
+        new ReferenceSearch.Listed(Optional.of(decision), outcome, outcome.code(), true));
     search.compareLines(true);
     return search;
   }
@@ -83,6 +85,29 @@ class BankLinesTest {
         .singleElement()
         .asString()
         .contains("NOT CHECKED", "pay of 125.50 EUR", "paid");
+  }
+
+  @Test
+  void whatNoBankHasConfirmedEarnsNoTick() {
+    var search = new ReferenceSearch(FIRST, Optional.empty(), GENESIS, BANKS);
+    String became = Banks.outcome(PaymentOutcome.PAID, Optional.of(Banks.OUTSIDE));
+    search.list(
+        new Reference(0, 1048593),
+        new ReferenceSearch.Listed(
+            Optional.of(paying(1, "EUR")), PaymentOutcome.PAID, became, false));
+    search.compareLines(true);
+
+    assertThat(search.agrees()).isFalse();
+    assertThat(search.sentences())
+        .singleElement()
+        .asString()
+        .contains("no bank has confirmed it", "on the platform's word")
+        .doesNotContain("executed by the bank");
+  }
+
+  @Test
+  void aCurrencyThatIsNoCodeIsRefusedAndNotCalledAnother() {
+    assertThatThrownBy(() -> passes("@", "500 YEN in")).hasMessageContaining("no currency's code");
   }
 
   @ParameterizedTest
@@ -135,9 +160,10 @@ class BankLinesTest {
 
   @Test
   void digitsThatMayBelongToAnotherListedReferenceAreNotGuessedAt() {
-    var search = new ReferenceSearch(FIRST + " 7", Optional.empty(), GENESIS);
+    var search = new ReferenceSearch(FIRST + " 7", Optional.empty(), GENESIS, BANKS);
     var paid =
-        new ReferenceSearch.Listed(Optional.of(paying(1, "EUR")), PaymentOutcome.PAID, "paid");
+        new ReferenceSearch.Listed(
+            Optional.of(paying(1, "EUR")), PaymentOutcome.PAID, "paid", true);
     search.list(new Reference(0, 1048593), paid);
     search.list(new Reference(0, 10485937), paid);
     search.compareLines(true);

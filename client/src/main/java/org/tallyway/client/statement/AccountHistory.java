@@ -150,7 +150,7 @@ public final class AccountHistory {
     return moment.genesis();
   }
 
-  Hash tag() {
+  public Hash tag() {
     return tag;
   }
 

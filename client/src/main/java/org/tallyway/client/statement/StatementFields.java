@@ -19,6 +19,10 @@ import org.tallyway.runtime.json.Json;
 /** The fields of a saved statement. Writing and checking both go through here. */
 final class StatementFields {
   static final String FORMAT = "tallyway-statement";
+
+  /** That of a part of a joint statement, which an older reader would judge alone. */
+  static final int JOINT_VERSION = 6;
+
   static final int VERSION = 5;
 
   /** It gives the most that is held as {@code still_held}. */
@@ -43,11 +47,16 @@ final class StatementFields {
 
   private StatementFields() {}
 
-  static void head(JsonGenerator out, AccountHistory history, int version) throws IOException {
+  static void head(
+      JsonGenerator out, AccountHistory history, int version, Optional<JointPart> joint)
+      throws IOException {
     out.writeStringField("format", FORMAT);
-    out.writeNumberField("version", version);
+    out.writeNumberField("version", joint.isPresent() ? JOINT_VERSION : Math.min(version, VERSION));
     out.writeStringField("deployment", history.genesis().fingerprint().hex());
     out.writeStringField("tag", history.tag().base64());
+    if (joint.isPresent()) {
+      joint.get().write(out);
+    }
     SavedJson.encode(out, "certificate", history.board());
     out.writeArrayFieldStart("lanes");
     for (CertifiedCount count : history.counts()) {

@@ -65,22 +65,64 @@ public final class StatementFile {
    */
   public static Verdict verify(Path file, Charter charter, Signers watches, StatementSink sink)
       throws IOException {
+    try (JsonParser in = SavedJson.parser(file)) {
+      in.nextToken();
+      in.skipChildren();
+      require(in.nextToken() == null, "there is more after the statement's end");
+    }
     return verify(() -> SavedJson.parser(file), charter, watches, sink);
   }
 
-  /** The same for one line of a joint statement, which has one for each passbook. */
+  /**
+   * The same for one of a file's statements, by its place among them from 0. A joint statement has
+   * one for each passbook, and its verdict is a {@link JointVerdict}.
+   */
+  public static Verdict verifyPart(
+      Path file, int place, Charter charter, Signers watches, StatementSink sink)
+      throws IOException {
+    int before = valuesBefore(file, place);
+    return verify(() -> openAfter(file, before), charter, watches, sink);
+  }
+
+  /** The same for one of them that is held as text. */
   public static Verdict verifyLine(
       String line, Charter charter, Signers watches, StatementSink sink) throws IOException {
     return verify(() -> SavedJson.parser(line), charter, watches, sink);
   }
 
   private interface Text {
+    /** A parser whose next token begins the statement. */
     JsonParser open() throws IOException;
+  }
+
+  private static int valuesBefore(Path file, int place) throws IOException {
+    int before = 0;
+    try (JsonParser in = SavedJson.parser(file)) {
+      for (int left = place; in.nextToken() != null; before++) {
+        if (in.isExpectedStartObjectToken()
+            && isStatement(SavedJson.readWithout(in, ENTRIES))
+            && left-- == 0) {
+          break;
+        }
+        in.skipChildren();
+      }
+    }
+    return before;
+  }
+
+  private static JsonParser openAfter(Path file, int values) throws IOException {
+    JsonParser in = SavedJson.parser(file);
+    for (int value = 0; value < values; value++) {
+      in.nextToken();
+      in.skipChildren();
+    }
+    return in;
   }
 
   private static Verdict verify(Text file, Charter charter, Signers watches, StatementSink sink)
       throws IOException {
     JsonNode outline = readOutline(file);
+    Optional<JointPart> joint = JointPart.in(outline);
     var unlisted = new UnlistedWatches(watches);
     AccountHistory history = readCounts(outline, charter, unlisted);
     int version = Math.max(StatementFields.FIRST_VERSION, outline.path("version").asInt());
@@ -112,7 +154,7 @@ public final class StatementFile {
       SavedJson.requireSame(
           outline,
           out -> {
-            StatementFields.head(out, history, version);
+            StatementFields.head(out, history, version, joint);
             out.writeArrayFieldStart(ENTRIES);
             out.writeEndArray();
             if (version >= StatementFields.THIRD_VERSION) {
@@ -150,7 +192,6 @@ public final class StatementFile {
     try (JsonParser in = file.open()) {
       require(in.nextToken() == JsonToken.START_OBJECT, "a statement is one JSON object");
       JsonNode outline = SavedJson.readWithout(in, ENTRIES);
-      require(in.nextToken() == null, "there is more after the statement's end");
       require(outline.path(ENTRIES).isArray(), "'entries' is missing");
       return outline;
     }
@@ -159,7 +200,7 @@ public final class StatementFile {
   private static AccountHistory readCounts(
       JsonNode outline, Charter charter, UnlistedWatches unlisted) {
     require(
-        outline.path("version").asLong() <= StatementFields.VERSION,
+        outline.path("version").asLong() <= StatementFields.JOINT_VERSION,
         "the statement is in a newer format; upgrade Tallyway to check it");
     require(
         SavedJson.text(outline, "deployment").equals(charter.genesis().fingerprint().hex()),

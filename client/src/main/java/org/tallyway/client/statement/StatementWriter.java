@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.Writer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.tallyway.client.saved.SavedJson;
 import org.tallyway.protocol.board.Certificate;
 import org.tallyway.protocol.genesis.Genesis;
@@ -15,11 +16,19 @@ import org.tallyway.protocol.statement.WatchWord;
 public final class StatementWriter implements StatementSink {
   private final JsonGenerator out;
   private final Genesis genesis;
+  private final Optional<JointPart> joint;
   private final Map<Integer, Certificate> inForce = new HashMap<>();
   private final Map<Integer, WatchWord<Outcomes>> lastWord = new HashMap<>();
 
   /** The caller closes {@code out}. */
   public StatementWriter(Writer out, Genesis genesis) throws IOException {
+    this(out, genesis, Optional.empty());
+  }
+
+  /** The same for a statement that may be one part of a joint one. */
+  public StatementWriter(Writer out, Genesis genesis, Optional<JointPart> joint)
+      throws IOException {
+    this.joint = joint;
     this.out = SavedJson.generator(out);
     this.genesis = genesis;
   }
@@ -27,7 +36,7 @@ public final class StatementWriter implements StatementSink {
   @Override
   public void begin(AccountHistory history) throws IOException {
     out.writeStartObject();
-    StatementFields.head(out, history, StatementFields.VERSION);
+    StatementFields.head(out, history, StatementFields.VERSION, joint);
     out.writeArrayFieldStart(StatementFields.ENTRIES);
   }
 

@@ -41,6 +41,11 @@ A case yields only if the head of the queue is of its own kind. Otherwise a crow
 
 The proofs that a restart lost are now one proof, saved with the findings. Storing each page's ends at every save would have left about 600 MB a day in the index. A note is not enough, since notes outlast a crash and the mirror does not.
 
+## A huge crowd
+
+A mirror read a whole bucket for each account in it, so a second crowd in one bucket cost it the square. A crowded bucket is now read once for a window, and kept while the heap has room.
+It is still held whole while it is hashed, at 48 bytes a row, so millions of rows need a larger heap. The bond is demanded at the first page beyond 512.
+
 ## Not done
 
-- The mirror still reads a whole bucket for each account in it, so a second huge crowd in one bucket slows that lane's audit by the square. The bond is demanded before that.
+One pinned watch can [pass a voided claim for all](bugs/one-watch-checks-for-all.md).

@@ -383,6 +383,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [one-party-holds-the-level-back](one-party-holds-the-level-back.md) | One party could keep the board at an old level for ever |
 | [one-refusal-drops-gateways](one-refusal-drops-gateways.md) | One payment that could not be carried dropped gateways for its bank |
 | [one-restart-after-site-loss-stops-payments](one-restart-after-site-loss-stops-payments.md) | After a site was lost, one restart of a ledger process stopped all payments |
+| [one-watch-checks-for-all](one-watch-checks-for-all.md) | One pinned watch can pass a voided claim for all (open) |
 | [one-wrong-clock-closes-the-future](one-wrong-clock-closes-the-future.md) | One wrong clock closed periods that had not ended |
 | [open-complaint-bars-its-account](open-complaint-bars-its-account.md) | A complaint that was open when its bond went barred its account for good |
 | [open-page-ticks-returned-payment](open-page-ticks-returned-payment.md) | An open page ticked a payment that had come back |

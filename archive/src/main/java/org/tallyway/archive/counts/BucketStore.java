@@ -1,7 +1,11 @@
 package org.tallyway.archive.counts;
 
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.StampedLock;
@@ -9,6 +13,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.archive.store.SegmentedFile;
 import org.tallyway.archive.store.Stored;
+import org.tallyway.protocol.counts.CountsTree;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.runtime.store.DamagedException;
@@ -38,6 +43,9 @@ final class BucketStore implements Stored {
       int tileChanges,
       boolean hasRoomForNext) {}
 
+  /** All of a crowded bucket's rows, as of so many changes to its tile. */
+  private record Crowd(Branch tile, int tileChanges, long[] rows) {}
+
   final TileTree tree;
   final ChangeLog log;
   final Sweep sweep;
@@ -45,6 +53,9 @@ final class BucketStore implements Stored {
   private final List<SegmentedFile> streams = new ArrayList<>();
   private final SegmentedFile bases;
   private final SegmentedFile patches;
+
+  /** A crooked log could otherwise have a huge bucket read once for each of its accounts. */
+  private final Map<Page, SoftReference<Crowd>> crowds = new HashMap<>();
 
   /** Held from finding a record's position until it is read, so that its file is not dropped. */
   private final ReadWriteLock reading = new StampedLock().asReadWriteLock();
@@ -76,7 +87,10 @@ final class BucketStore implements Stored {
         () -> {
           Page page = Page.of(tag);
           Branch tile = tree.parentOf(page);
-          View view = view(tile, page);
+          View view = viewUnlessCrowded(tile, page);
+          if (view == null) {
+            return findInCrowd(tile, page, tag);
+          }
           Found found = inMemory(view, tag);
           if (found != null) {
             return found;
@@ -95,6 +109,25 @@ final class BucketStore implements Stored {
         });
   }
 
+  private Found findInCrowd(Branch tile, Page page, Hash tag) {
+    int changes;
+    synchronized (tile) {
+      changes = tile.rows().changes();
+    }
+    long[] rows;
+    synchronized (crowds) {
+      Crowd crowd = Optional.ofNullable(crowds.get(page)).map(SoftReference::get).orElse(null);
+      if (crowd == null || !crowd.tile().equals(tile) || crowd.tileChanges() != changes) {
+        View view = view(tile, page);
+        crowd = new Crowd(tile, view.tileChanges(), read(tile, page, view).rows());
+        crowds.put(page, new SoftReference<>(crowd));
+      }
+      rows = crowd.rows();
+    }
+    return new Found(
+        Latest.at(rows, Rows.search(rows, rows.length, Rows.key(tag), 0)), rowsAtOpenIn(page));
+  }
+
   private static NextHashes.Next next(Bucket bucket, Hash tag, Latest before) {
     long[] row = new long[Rows.LONGS];
     Rows.put(row, 0, tag, new Latest(before.count() + 1, 0));
@@ -107,8 +140,9 @@ final class BucketStore implements Stored {
     Page page = Page.of(tag);
     try {
       Branch tile = tree.ifInMemory(page.parent());
-      if (tile != null) {
-        TileRows.Records at = view(tile, page).records();
+      View view = tile == null ? null : viewUnlessCrowded(tile, page);
+      if (view != null) {
+        TileRows.Records at = view.records();
         bases.willRead(at.baseAt(), at.baseRows() * Rows.BYTES);
         patches.willRead(at.patchAt(), at.patchRows() * Rows.BYTES);
       }
@@ -122,7 +156,8 @@ final class BucketStore implements Stored {
     Page page = Page.of(tag);
     try {
       Branch tile = tree.ifInMemory(page.parent());
-      return tile == null ? null : inMemory(view(tile, page), tag);
+      View view = tile == null ? null : viewUnlessCrowded(tile, page);
+      return view == null ? null : inMemory(view, tag);
     } catch (MissingPages leftToFind) {
       return null;
     }
@@ -170,6 +205,12 @@ final class BucketStore implements Stored {
   Bucket bucket(Page page) {
     Branch tile = tree.parentOf(page);
     return read(tile, page, view(tile, page));
+  }
+
+  private static @Nullable View viewUnlessCrowded(Branch tile, Page page) {
+    synchronized (tile) {
+      return CountsTree.isCrowded(tile.rows().rows(page.slot())) ? null : view(tile, page);
+    }
   }
 
   private static View view(Branch tile, Page page) {

@@ -93,6 +93,34 @@ class FullBucketsTest {
   }
 
   @Test
+  void aCrowdedBucketIsReadOnceForAllItsAccountsInAWindow() {
+    int crowd = 20_000;
+    for (int window = 0; window < 3; window++) {
+      List<Hash> tags =
+          IntStream.range(window * crowd / 2, (window + 2) * crowd / 2)
+              .mapToObj(at -> new Hash(tag(0).w0(), 1, 2, 4 + at * 0x9E3779B97F4A7C15L))
+              .toList();
+      accounts = new OpenAccounts(map);
+      tally = new Tally(accounts, window);
+      reads.count.set(0);
+
+      accounts.fetch(tags);
+
+      assertThat(window == 0 || reads.count.get() <= 2).as("%s reads", reads.count).isTrue();
+      for (int at = 0; at < crowd; at++) {
+        long count = tally.get(tags.get(at)).count();
+        assertThat(count).isEqualTo(window > 0 && at < crowd / 2 ? 1 : 0);
+        tally.set(tags.get(at), count + 1, 1);
+      }
+      var _ = map.seal(tally.close());
+      map.clean();
+    }
+    assertThat(map.prove(tag(0), 2, map.root())).isEmpty();
+    assertThat(map.sample(tag(0), 2, map.root()).orElseThrow().rows().length())
+        .isEqualTo((CountsTree.MAX_BUCKET_ROWS + 1) * CountsTree.ROW_BYTES);
+  }
+
+  @Test
   void aBucketThatIsSealedWhileItIsReadKeepsNoHashOfItsOldRows() {
     number(IntStream.of(0));
     var _ = map.seal(tally.close());

@@ -1,6 +1,7 @@
 package org.tallyway.gateway.scenarios;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -208,6 +209,24 @@ class ClaimConditionsTest {
     assertThat(side.cancel(1, unpaid)).isEqualTo("cancelled");
     side.cutOff.add("gateway-1");
     assertThat(side.pay(1, paid)).isEqualTo("retry ledger_unreachable");
+  }
+
+  /**
+   * Expected to fail: the ledger keeps one position for all watches, and then drops the receipt.
+   */
+  @Test
+  void anHonestWatchFindsAVoidedClaimThatAnotherHasPassed() {
+    Receipt paid = side.issue(Kind.PAY, "bank-0");
+    assertThat(side.pay(0, paid)).isEqualTo("executed");
+    stage.voidFrom(paid);
+    side.runFor(Duration.ofSeconds(1));
+    stage.seal();
+    side.clock.await(side.checkFalsely(paid));
+
+    side.sealAndAudit();
+
+    assertThatThrownBy(() -> assertThat(side.contradicted).containsExactly(paid.publicPart()))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

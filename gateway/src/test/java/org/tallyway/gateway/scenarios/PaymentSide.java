@@ -7,6 +7,7 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -47,6 +48,7 @@ import org.tallyway.ledgerapi.FoundingCall;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.LedgerClient;
 import org.tallyway.ledgerapi.Witness;
+import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.merkle.Merkle;
@@ -356,6 +358,19 @@ final class PaymentSide {
         receipts -> CompletableFuture.completedFuture(contradicted.addAll(receipts));
     outside.execute(() -> audit.checkStrays(0, stage.sealedWindows(), sealed, evidence));
     return audit.check(0, stage.sealedWindows(), sealed, evidence);
+  }
+
+  /**
+   * Says that one receipt's slot holds its leaf, whatever was sealed. It stands for another pinned
+   * watch, since the ledger does not tell them apart.
+   */
+  CompletableFuture<Void> checkFalsely(Receipt receipt) {
+    Hash leaf = Merkle.leaf(receipt.publicPart().leafBytes().array());
+    return audit.check(
+        0,
+        stage.sealedWindows(),
+        slots -> CompletableFuture.completedFuture(Collections.nCopies(slots.length, leaf)),
+        _ -> CompletableFuture.completedFuture(true));
   }
 
   /** Seals the open window, audits it, and lets the gateways hear of it. */

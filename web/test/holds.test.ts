@@ -47,7 +47,8 @@ test("the page, the command and their tables agree with the log on what is still
 
   assert.deepEqual(heldIn(csv), [25, 0]);
 
-  await page.fill("#search", "Release");
+  await unfold(page, "Search, or pick dates");
+  await page.fill("#search", "abroad");
   await shows(page, "#selection", /\d of \d/);
   assert.deepEqual(heldIn(await save(page, "Save these as CSV")), [25, 0]);
 });

@@ -16,3 +16,5 @@ Now a line counts if it has every cell, unless prose stands in the account's pla
 **Cost.** Both commands copy the table, and read it twice. A list with no last line break may need `--whole`.
 
 **Test.** `WorkerListTest` cuts a list at every byte, and puts stray marks into 300 seeded lists. `ComparisonTest.aTableThatCouldHideADifferenceIsRefused`.
+
+**The fix's tester** got another's link all the same, with ditto marks in two rows of which the first had a remark for its account, or was short. A cell of several lines that begins and ends at a separator or a line break is now refused, whatever it holds.

@@ -8,6 +8,9 @@
 
 **Fix.** A report tells the ledger nothing if the bank's times show that a filed one has outdated it. That goes for the reverse too, where an old rejection made a paid wage `returned`, and so invited a second payment. A person still gets the note. Equal or missing times fall back on the order of filing.
 
+**The fix caused two bugs,** which its tester found. An outdated report was still filed, so the bank's newest word then passed for a repeat of it, and a paid wage stayed `rejected`. And a later word on the whole file hid a transfer's return.
+Now a word that names the transfer counts if its time is the latest, however it is worded, and only such a word outdates a return.
+
 **What remains.** A settlement and its return that are read together leave the wage in doubt until a person rules.
 
 **Test.** `LaterReportsTest.aReportThatComesLateOverrulesNoNewerOne`.

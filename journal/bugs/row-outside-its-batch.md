@@ -11,3 +11,5 @@
 **Cost.** A repeat in a batch reads its slot's origin.
 
 **Test.** `ChangedOutcomesTest.anUnsentPayoutIsNotSaidToWaitInABatchThatLacksIt`.
+
+**The fix caused a bug,** which its tester found. It went by the book, which lags the ledger, so 20 of 20 payouts that had just been paid were refused. It now goes by the ledger's word. `BatchesTest.aPayoutThatHasJustBeenPaidSaysSoWhenItIsRepeatedInABatch` shows that.

@@ -19,3 +19,5 @@ The old mark stays, for a keeper that gets SIGKILL. A refusal names a process be
 **Cost.** A Java process starts for each file. The keeper's output is its line to `fetch`, so the program's goes to standard error.
 
 **Test.** `SendingLockTest.aChildOfAFailedUploadKeepsEveryRunOutUntilItEnds`, with a child that resets the limit.
+
+**The fix caused a bug,** which its tester found. With `JAVA_TOOL_OPTIONS=-Xms64m` the keeper's Java could not start, and each run stranded a file. The keeper now gets no such options, and hands them on to the upload. `fetch` also tries a keeper before it fetches anything, which costs one more start of Java in each run.

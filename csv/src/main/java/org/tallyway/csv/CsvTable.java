@@ -157,11 +157,21 @@ public final class CsvTable implements AutoCloseable {
     }
     long rows =
         String.join(separator(), cells).lines().filter(text -> isRow(text, fewestCells)).count();
-    if (rows > (isAligned() || differsByLastSeparator() ? 1 : 0)) {
+    if (rows > (isAligned() || differsByLastSeparator() ? 1 : 0)
+        || cells.stream().anyMatch(this::liesBetweenDittoMarks)) {
       throw new UnusableFileException(
           "the row at line " + line + " has a quoted cell that seems to hold other rows",
           "Look for a stray quotation mark there. If the cell is as you mean it, take out its line breaks.");
     }
+  }
+
+  /** Each mark was a whole cell, so the text between them begins and ends at a cell's edge. */
+  private boolean liesBetweenDittoMarks(String cell) {
+    List<String> edges = List.of(separator(), "\n", "\r");
+    return cell.contains(separator())
+        && (cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0)
+        && edges.stream().anyMatch(cell::startsWith)
+        && edges.stream().anyMatch(cell::endsWith);
   }
 
   private boolean isRow(String text, int fewestCells) {

@@ -51,6 +51,19 @@ class BatchesTest {
   private final List<Decision> more = all.subList(40, 60);
 
   @Test
+  void aPayoutThatHasJustBeenPaidSaysSoWhenItIsRepeatedInABatch() {
+    for (Decision each : file) {
+      engine.pay(each);
+
+      assertThat(engine.send(IN_BATCH, List.of(each)))
+          .singleElement()
+          .isInstanceOfSatisfying(
+              PayoutResult.Logged.class,
+              repeat -> assertThat(repeat.outcome()).isEqualTo(PaymentOutcome.PAID));
+    }
+  }
+
+  @Test
   void nothingLeavesOrAgesUntilASecondCallerApprovesAndThenAllLeavesInFrames() {
     assertThat(engine.send(IN_BATCH, file)).allMatch(RigEngine::isWithheld);
     rig.run(200);

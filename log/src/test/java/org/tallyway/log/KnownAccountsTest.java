@@ -1,5 +1,7 @@
 package org.tallyway.log;
 
+import java.util.Set;
+import org.tallyway.runtime.http.SameRelease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -40,5 +42,17 @@ class KnownAccountsTest {
     assertThat(rig.clock.await(rig.node(1).core.payouts().accounts().among(tags)))
         .containsExactlyInAnyOrderElementsOf(
             IntStream.range(0, 20).mapToObj(i -> tags.get(30 * i)).toList());
+  }
+
+  @Test
+  void noLeaderIsAskedBeforeTheUpgradeIsFinished() {
+    var rig = new Rig(1, 1);
+    List<Hash> tags = List.of(rig.bankKey.passbook("A1").tag());
+    SameRelease.usePrevious();
+    try {
+      assertThat(rig.node(1).core.payouts().accounts().among(tags)).isCompletedWithValue(Set.of());
+    } finally {
+      SameRelease.useNewest();
+    }
   }
 }

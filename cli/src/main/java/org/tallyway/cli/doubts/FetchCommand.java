@@ -90,6 +90,12 @@ public final class FetchCommand extends Subcommand {
         }
       }
       Path sender = UploadProgram.find(program);
+      if (!UploadProcess.canRun()) {
+        throw new Failure(
+            Exit.USAGE,
+            "an upload cannot be started here, so nothing is fetched",
+            "It needs Linux, bash, and the memory for a second, small Java process.");
+      }
       try (var lock = folder.lock()) {
         return sendAll(gateways, folder, sender, lock);
       }

@@ -1,5 +1,7 @@
 package org.tallyway.cli.doubts;
 
+import java.util.Map;
+import java.util.List;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -27,7 +29,24 @@ public final class UploadKeeper {
   private static final int WNOHANG = 1;
   private static final long LOOK_AGAIN_MILLIS = 50;
 
+  /** They are meant for the upload, and could keep this process from starting. */
+  private static final List<String> JAVA_OPTIONS =
+      List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS");
+
+  private static final String HIDDEN = "TALLYWAY_UPLOADS_";
+
   private UploadKeeper() {}
+
+  static void hideJavaOptions(Map<String, String> environment) {
+    JAVA_OPTIONS.forEach(name -> rename(environment, name, HIDDEN + name));
+  }
+
+  private static void rename(Map<String, String> environment, String from, String to) {
+    String value = environment.remove(from);
+    if (value != null) {
+      environment.put(to, value);
+    }
+  }
 
   /** Runs the command once it has read a byte, which a caller that dies first never sends. */
   public static void main(String[] command) throws Throwable {
@@ -52,13 +71,13 @@ public final class UploadKeeper {
   }
 
   private static int keep(String[] command, Linker linker) throws Throwable {
-    Process upload =
+    ProcessBuilder upload =
         new ProcessBuilder(command)
             .redirectInput(new File("/dev/null"))
             .redirectOutput(Redirect.DISCARD)
-            .redirectError(Redirect.INHERIT)
-            .start();
-    if (upload.waitFor() == 0) {
+            .redirectError(Redirect.INHERIT);
+    JAVA_OPTIONS.forEach(name -> rename(upload.environment(), HIDDEN + name, name));
+    if (upload.start().waitFor() == 0) {
       return 0;
     }
     MethodHandle waitpid =

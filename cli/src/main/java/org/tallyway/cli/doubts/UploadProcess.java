@@ -1,5 +1,6 @@
 package org.tallyway.cli.doubts;
 
+import java.util.Map;
 import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
@@ -36,7 +37,12 @@ final class UploadProcess implements Closeable {
 
   /** It does nothing until {@link #begin}. */
   UploadProcess(Path program, Path file) throws IOException {
-    process =
+    this(program, file, Map.of());
+  }
+
+  /** With more variables than this process has. */
+  UploadProcess(Path program, Path file, Map<String, String> environment) throws IOException {
+    ProcessBuilder keeper =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:+UseSerialGC",
@@ -53,8 +59,19 @@ final class UploadProcess implements Closeable {
                 Long.toString(mark),
                 program.toString(),
                 file.toAbsolutePath().toString())
-            .redirectError(Redirect.INHERIT)
-            .start();
+            .redirectError(Redirect.INHERIT);
+    keeper.environment().putAll(environment);
+    UploadKeeper.hideJavaOptions(keeper.environment());
+    process = keeper.start();
+  }
+
+  /** A file that is fetched and then cannot be sent is left to a person. */
+  static boolean canRun() throws IOException {
+    var trial = new UploadProcess(Path.of("true"), Path.of(""));
+    try (trial) {
+      trial.begin();
+    }
+    return trial.succeeded();
   }
 
   /** What {@link #anyRunning} needs. */

@@ -93,6 +93,8 @@ class WorkerListTest {
       delimiter = '|',
       value = {
         "worker,account~w-1,A1~account,worker~A2,w-2~|second header",
+        "worker,note,account~w-1,\",not known yet~w-2,\",A2~|hold other rows",
+        "worker,note,account~w-1,\"~w-2,\",A2~|hold other rows",
         "worker,account~NULL,A1~NULL,A2~|may stand for an empty cell",
         "worker,account~w-1,N/A~|may stand for an empty cell",
         "worker,account~12345678901234500,A1~12345678901234500,A2~|may have rounded",

@@ -1,5 +1,6 @@
 package org.tallyway.cli.doubts;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -65,6 +66,23 @@ class SendingLockTest {
 
     assertThat(folder.resolve("file.sent")).exists();
     assertThat(isFree()).isTrue();
+  }
+
+  @Test
+  void javaOptionsReachTheUploadAndDoNotStopItsKeeper() throws IOException {
+    String options = "-Xms64m -XX:+UseParallelGC";
+    Path program =
+        Files.writeString(folder.resolve("send"), "#!/bin/sh\necho \"$JAVA_TOOL_OPTIONS\" > \"$1\"");
+    assertThat(program.toFile().setExecutable(true)).isTrue();
+    Path file = folder.resolve("file");
+
+    try (SendingLock lock = take()) {
+      assertThat(lock.run(new UploadProcess(program, file, Map.of("JAVA_TOOL_OPTIONS", options))))
+          .isTrue();
+    }
+
+    assertThat(file).hasContent(options);
+    assertThat(UploadProcess.canRun()).isTrue();
   }
 
   private boolean isFree() throws IOException {

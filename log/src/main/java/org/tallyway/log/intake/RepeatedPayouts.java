@@ -66,8 +66,12 @@ final class RepeatedPayouts {
   private record Booked(
       List<Optional<Tracked>> rows, ResultDates dates, Map<Long, String> batches) {}
 
-  /** {@code allowed} is how long it may be sent for, from when the book was read, if at all. */
-  private record Known(Repeats.Row row, LaneAnswers.Stored stored, Optional<Duration> allowed) {}
+  /**
+   * @param allowed how long it may be sent for, from when the book was read, if at all
+   * @param elsewhere whether it was logged outside the batch that now names it
+   */
+  private record Known(
+      Repeats.Row row, LaneAnswers.Stored stored, Optional<Duration> allowed, boolean elsewhere) {}
 
   /** The same, with the ledger's word. */
   private record Heard(Repeats.Row row, PayoutResult.Logged now, Optional<Duration> allowed) {}
@@ -196,13 +200,9 @@ final class RepeatedPayouts {
     return new Booked(booked.rows(), booked.dates(), batches);
   }
 
-  /** It would read as waiting in this batch, and be paid whatever becomes of that. */
-  private static boolean isUnsentElsewhere(Repeats.Lot lot, Tracked had, Booked booked) {
+  private static boolean isElsewhere(Repeats.Lot lot, long slot, Booked booked) {
     String batch = lot.call().origin().batch();
-    return !batch.isEmpty()
-        && had.asked()
-        && had.outcome() == PaymentOutcome.NOT_SENT
-        && !batch.equals(booked.batches().get(had.slot()));
+    return !batch.isEmpty() && !batch.equals(booked.batches().get(slot));
   }
 
   private static void fail(Repeats.Lot lot, boolean inDoubt) {
@@ -223,17 +223,14 @@ final class RepeatedPayouts {
       List<Repeats.Row> unasked = new ArrayList<>();
       for (Repeats.Row row : lot.rows()) {
         Optional<Tracked> tracked = book.next();
-        if (tracked.filter(had -> isUnsentElsewhere(lot, had, booked)).isPresent()) {
-          countOut(lot, 1);
-          lot.with(List.of(row)).end(_ -> inAnotherBatch(row.whole().id()));
-        } else if (asking.asked()
+        if (asking.asked()
             || tracked.filter(had -> had.asked() || had.isFinished()).isPresent()) {
           long slot = row.at().slot();
           var stored =
               new LaneAnswers.Stored(
                   row.whole().id(), slot, row.whole().receipt(), tracked, booked.dates().of(slot));
           Optional<Tracked> free = tracked.filter(had -> mayGo(asking, had));
-          known.add(new Known(row, stored, free.map(rules::timeLeft)));
+          known.add(new Known(row, stored, free.map(rules::timeLeft), isElsewhere(lot, slot, booked)));
         } else {
           unasked.add(row);
         }
@@ -315,7 +312,10 @@ final class RepeatedPayouts {
     List<Heard> followers = new ArrayList<>();
     for (Known known : rows) {
       var now = (PayoutResult.Logged) heard.next().asResult();
-      if (known.allowed().isEmpty() || !now.isPending() || now.needsPerson()) {
+      if (known.elsewhere() && now.outcome() == PaymentOutcome.NOT_SENT) {
+        // It would read as waiting in this batch, and be paid whatever becomes of that.
+        lot.with(List.of(known.row())).end(row -> inAnotherBatch(row.whole().id()));
+      } else if (known.allowed().isEmpty() || !now.isPending() || now.needsPerson()) {
         ended.add(new Heard(known.row(), now, known.allowed()));
       } else {
         (known.row().payable().decision().follows() ? followers : going)

@@ -1,5 +1,6 @@
 package org.tallyway.log.query;
 
+import org.tallyway.runtime.http.SameRelease;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +27,11 @@ public record KnownAccounts(Questions questions, WorkingLanes working) {
   private static final String PLACES = "places";
   private static final int TAGS_IN_PAGE = 256;
 
+  /** None is known until the upgrade is finished, since a leader of 0.5.0 cannot be asked. */
   public CompletableFuture<Set<Hash>> among(List<Hash> tags) {
+    if (!SameRelease.isFinished()) {
+      return CompletableFuture.completedFuture(Set.of());
+    }
     return EveryLane.ask(
             working, lane -> EveryLane.inPages(tags, TAGS_IN_PAGE, page -> ask(lane, page)))
         .thenApply(pages -> pages.stream().flatMap(List::stream).collect(Collectors.toSet()));

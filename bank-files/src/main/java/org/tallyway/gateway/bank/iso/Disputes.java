@@ -79,8 +79,11 @@ final class Disputes {
         // The ruling may have been made against an earlier rejection.
         isNews |= !isRepeat && latest.callsUnpaid() && ruled.equals(Optional.of(Ending.EXECUTED));
         // Reports can come out of order, so one that only repeats an older word is left to a
-        // person.
-        boolean isNewTurn = reverses && before.lackWordingOf(newest, attempt);
+        // person, unless it names the transfer and its time shows that it is the bank's last.
+        boolean isLast =
+            before.precede(newest, attempt)
+                && (latest.isSentBack() || latest.words().contains(StatusReport.Word.SETTLED));
+        boolean isNewTurn = reverses && (isLast || before.lackWordingOf(newest, attempt));
         if (latest.addsTo(earlier) || isNewTurn) {
           isNews = true;
           if (listed && !all.outdate(newest, attempt)) {

@@ -167,10 +167,18 @@ final class FileReports {
 
   /** What the latest report that calls a transfer paid or unpaid says of it. */
   Optional<TransferReports> lastWordOn(Attempt attempt) {
+    return lastReportOn(attempt).map(report -> in(report, attempt));
+  }
+
+  /** Whether the bank's own times show that a further report came after that one. */
+  boolean precede(StatusReport further, Attempt attempt) {
+    return lastReportOn(attempt).filter(last -> last.isOlderThan(further)).isPresent();
+  }
+
+  private Optional<StatusReport> lastReportOn(Attempt attempt) {
     return reports.stream()
         .filter(report -> in(report, attempt).hasSettlement() || in(report, attempt).callsUnpaid())
-        .reduce((last, next) -> next.isOlderThan(last) ? last : next)
-        .map(report -> in(report, attempt));
+        .reduce((last, next) -> next.isOlderThan(last) ? last : next);
   }
 
   /**
@@ -183,7 +191,7 @@ final class FileReports {
             report ->
                 settles
                     ? in(report, attempt).isSentBack()
-                    : in(report, attempt).hasSettlement() && on(attempt).isSettled())
+                    : in(report, attempt).words().contains(Word.SETTLED))
         .anyMatch(older::isOlderThan);
   }
 

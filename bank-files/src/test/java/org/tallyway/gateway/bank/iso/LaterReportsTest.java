@@ -335,18 +335,45 @@ class LaterReportsTest {
   })
   void aReportThatComesLateOverrulesNoNewerOne(String hoursAndWords, String returned)
       throws IOException {
-    String file = site.send(gateway, 1, 2);
-
-    for (String each : hoursAndWords.split("; ", -1)) {
-      String hour = each.substring(0, 2);
-      String report = Iso20022.report(file, "", attempt(1).reference() + each.substring(2));
-      site.deliver(hour + ".xml", report.replace("T09:", "T" + hour + ":"));
-      gateway.collectReports();
-      gateway.tellOfLateExecutions();
-    }
+    reportInTurn(hoursAndWords);
 
     assertThat(String.join(" ", gateway.returnsBut(List.of()).keySet())).isEqualTo(returned);
     assertThat(site.register.executedLate).isEmpty();
     assertThat(gateway.openDisputes()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10 ACSC; 08 RJCT AC04; 11 RJCT AC04, TW3FA91C-0-1",
+    "08 ACSC; 10 RJCT AC04; 11 ACSC, TW3FA91C-0-1.undo",
+    "08 ACSC; 11 file ACSC; 10 RJCT AC04, TW3FA91C-0-1",
+    "08 ACSC; 10 RJCT AC04; 11 file ACSC, TW3FA91C-0-1"
+  })
+  void theBanksLastWordOnATransferCountsThoughItRepeatsAnOlderOne(
+      String hoursAndWords, String returned) throws IOException {
+    reportInTurn(hoursAndWords);
+
+    assertThat(String.join(" ", gateway.returnsBut(List.of()).keySet())).isEqualTo(returned);
+  }
+
+  @Test
+  void anOutdatedSettlementDoesNotMuteTheNewest() throws IOException {
+    reportInTurn("10 RJCT AC04; 08 ACSC; 11 ACSC");
+
+    assertThat(site.register.executedLate).containsExactly(attempt(1));
+  }
+
+  private void reportInTurn(String hoursAndWords) throws IOException {
+    String file = site.send(gateway, 1, 2);
+    for (String each : hoursAndWords.split("; ", -1)) {
+      String hour = each.substring(0, 2);
+      String report =
+          each.contains("file")
+              ? Iso20022.report(file, each.substring("00 file ".length()))
+              : Iso20022.report(file, "", attempt(1).reference() + each.substring(2));
+      site.deliver(hour + ".xml", report.replace("T09:", "T" + hour + ":"));
+      gateway.collectReports();
+      gateway.tellOfLateExecutions();
+    }
   }
 }

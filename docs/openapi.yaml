@@ -1689,7 +1689,7 @@ paths:
               properties:
                 version: {type: integer}
                 finish: {type: boolean}
-            example: {version: 5, finish: false}
+            example: {version: 6, finish: false}
       responses:
         "200": {description: OK, content: {application/json: {schema: {type: object, required: [active_version], properties: {active_version: {type: integer}}}}}}
         default: {$ref: "#/components/responses/Problem"}

@@ -37,7 +37,7 @@ The command waited for a run's results, and so for its slowest bank. `/v1/payout
 
 ## Cost
 
-Nothing for a list with no `ref`, beyond one pass over it. A family's rows go to one lane's leader, which passes the others' on. Rivals take one look-up, and a round for each turn. A list of hundreds of unlike rivals can so outlast its request, but rows that are logged take no turn, and each repeat gets further.
+Nothing for a list with no `ref`, beyond one pass over it. A family's rows go to one lane's leader, which passes the others' on. Rivals take one look-up, and a round for each turn. With no bound on the turns, a tester saw 120 unlike rivals hold another worker's wage for 11 s, against 2 s in 0.5.0. So a check takes 16 turns, and answers `retry` for the rest. Rows that are logged take no turn, and each repeat gets further.
 A run that a later line depends on is sent twice if its results take over 100 ms. None of this was timed.
 
 ## What is left

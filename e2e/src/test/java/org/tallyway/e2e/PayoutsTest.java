@@ -2,6 +2,7 @@ package org.tallyway.e2e;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -83,9 +84,16 @@ class PayoutsTest {
     }
     Path file = Files.writeString(cluster.file("linked.csv"), table);
 
-    assertThat(Payroll.field(cluster.run("payout", file.toString()), "status"))
-        .hasSize(160)
-        .containsOnly("executed");
+    // A worker's last hold waits for two audits, which may outlast the command.
+    Web.until(
+        "every row is executed",
+        () -> {
+          List<String> statuses =
+              Payroll.field(
+                  assertDoesNotThrow(() -> cluster.run("payout", file.toString())), "status");
+          assertThat(statuses).hasSize(160).isSubsetOf("executed", "pending");
+          return !statuses.contains("pending");
+        });
   }
 
   @Test

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -358,10 +357,8 @@ class PayrollTest {
     // As a restore would.
     Files.writeString(ready, refused);
     assertThat(fetched()).containsExactly(refused);
-    try (Stream<Path> all = Files.walk(cluster.file("bank-7/records"))) {
-      Files.delete(
-          all.filter(file -> file.endsWith(ready.getFileName())).findFirst().orElseThrow());
-    }
+    assertThat(ready).as("left for a person").hasContent(refused);
+    Files.delete(ready);
     save("bank-7/inbox/short.xml", Iso20022.report(refused, "RJCT AM04"));
     Web.until("status names the cause", () -> prints("bank-7's funding account", "status"));
 

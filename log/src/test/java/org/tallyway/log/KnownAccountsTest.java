@@ -1,16 +1,16 @@
 package org.tallyway.log;
 
-import java.util.Set;
-import org.tallyway.runtime.http.SameRelease;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.log.book.Origin;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.runtime.http.SameRelease;
 
 /** An account that was paid under an earlier form still gets its link. */
 class KnownAccountsTest {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.tallyway.client.log.DecisionResult;
@@ -82,6 +83,28 @@ class ListOrderTest {
     assertThat(log.executed.subList(1, log.executed.size()))
         .containsExactlyInAnyOrderElementsOf(
             releases.stream().limit(600).map(Decision::id).toList());
+  }
+
+  @Test
+  void manyUnlikeRivalsHoldUpNoOtherWorkerAndAllGetTheirTurns() {
+    var log = new RefRig(1, 2);
+    log.pay("hold", Kind.HOLD, 600, null);
+    List<Decision> list = new ArrayList<>(story(7, new Random(1)).subList(0, 2));
+    for (int i = 0; i < 200; i++) {
+      list.add(RefRig.decision("part-" + i, i % 2 == 0 ? Kind.RELEASE : Kind.CLAWBACK, 1, "hold"));
+    }
+    RigNode node = log.rig.node(2);
+    List<PayoutResult> results = new ArrayList<>(Collections.nCopies(list.size(), null));
+    node.core
+        .payouts()
+        .pay(node.loop, list, Priority.INSTANT.urgency(), Duration.ofSeconds(3), results::set);
+    log.rig.run(4);
+
+    assertThat(log.executed).contains(list.getFirst().id());
+    assertThat(results.getLast()).isInstanceOf(PayoutResult.NotLogged.class);
+
+    send(log, list);
+    assertThat(log.executed).containsAll(list.stream().map(Decision::id).toList());
   }
 
   /** As the manual says, it repeats in their order the rows that must come again. */

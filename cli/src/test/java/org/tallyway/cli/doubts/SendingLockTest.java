@@ -1,6 +1,5 @@
 package org.tallyway.cli.doubts;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,7 +72,8 @@ class SendingLockTest {
   void javaOptionsReachTheUploadAndDoNotStopItsKeeper() throws IOException {
     String options = "-Xms64m -XX:+UseParallelGC";
     Path program =
-        Files.writeString(folder.resolve("send"), "#!/bin/sh\necho \"$JAVA_TOOL_OPTIONS\" > \"$1\"");
+        Files.writeString(
+            folder.resolve("send"), "#!/bin/sh\necho \"$JAVA_TOOL_OPTIONS\" > \"$1\"");
     assertThat(program.toFile().setExecutable(true)).isTrue();
     Path file = folder.resolve("file");
 

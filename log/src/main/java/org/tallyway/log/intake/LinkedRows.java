@@ -119,6 +119,14 @@ final class LinkedRows {
         id, DecisionResult.Delay.AWAITING_REF, NOT_ALL_LOGGED.detail(), RETRY_MILLIS);
   }
 
+  static DecisionResult beyondItsTurns(String id) {
+    return new DecisionResult.Retry(
+        id,
+        DecisionResult.Delay.AWAITING_REF,
+        "Many rows of this list draw on one decision, and take turns. Send the rest again, in order.",
+        0);
+  }
+
   /** Whether a row must be sent again for want of a verdict on its {@code ref}, or of its place. */
   static boolean awaitsRef(DecisionResult result) {
     return (result instanceof DecisionResult.Unknown unknown && unknown.reason().equals(AGAIN))

@@ -52,6 +52,9 @@ record RefCheck(
   private static final Duration PATIENCE_FOR_PLACES = PATIENCE.plus(PATIENCE_FOR_RESERVING);
   private static final long RETRY_MILLIS = 1000;
 
+  /** No row of a check is answered or sent before its last turn. A repeat gets further. */
+  private static final int MOST_TURNS = 16;
+
   /** The winner of a race is logged within a round or two, and the losers can then be refused. */
   private static final List<Duration> PAUSES_WHEN_CONTESTED =
       List.of(Duration.ofMillis(10), Duration.ofMillis(100), Duration.ofMillis(400));
@@ -92,12 +95,12 @@ record RefCheck(
     // Most rows of one worker are no rivals, and only what they lead to can tell.
     refs.lineagesOf(decisions, PATIENCE)
         .thenAcceptAsync(
-            found -> decideInTurn(decisions, new LaterRivals(decisions, found), done), front);
+            found -> decideInTurn(decisions, new LaterRivals(decisions, found), 1, done), front);
   }
 
   /** Logs the others and reserves their parts, before it turns to those in the later places. */
   private void decideInTurn(
-      List<Decision> decisions, LaterRivals rivals, Consumer<List<DecisionResult>> done) {
+      List<Decision> decisions, LaterRivals rivals, int turn, Consumer<List<DecisionResult>> done) {
     BitSet later = rivals.in(decisions);
     if (later.isEmpty()) {
       logAndReserve(decisions, (results, _) -> done.accept(results));
@@ -121,8 +124,10 @@ record RefCheck(
                         .mapToObj(i -> (later.get(i) ? late : early).next())
                         .toList());
               };
-          if (open.isEmpty()) {
-            decideInTurn(rest, rivals, merged);
+          if (open.isEmpty() && turn < MOST_TURNS) {
+            decideInTurn(rest, rivals, turn + 1, merged);
+          } else if (open.isEmpty()) {
+            merged.accept(rest.stream().map(row -> LinkedRows.beyondItsTurns(row.id())).toList());
           } else {
             // A later rival would take the place of one that has yet to get it.
             merged.accept(

@@ -223,14 +223,14 @@ final class RepeatedPayouts {
       List<Repeats.Row> unasked = new ArrayList<>();
       for (Repeats.Row row : lot.rows()) {
         Optional<Tracked> tracked = book.next();
-        if (asking.asked()
-            || tracked.filter(had -> had.asked() || had.isFinished()).isPresent()) {
+        if (asking.asked() || tracked.filter(had -> had.asked() || had.isFinished()).isPresent()) {
           long slot = row.at().slot();
           var stored =
               new LaneAnswers.Stored(
                   row.whole().id(), slot, row.whole().receipt(), tracked, booked.dates().of(slot));
           Optional<Tracked> free = tracked.filter(had -> mayGo(asking, had));
-          known.add(new Known(row, stored, free.map(rules::timeLeft), isElsewhere(lot, slot, booked)));
+          known.add(
+              new Known(row, stored, free.map(rules::timeLeft), isElsewhere(lot, slot, booked)));
         } else {
           unasked.add(row);
         }

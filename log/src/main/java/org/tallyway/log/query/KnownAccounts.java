@@ -1,6 +1,5 @@
 package org.tallyway.log.query;
 
-import org.tallyway.runtime.http.SameRelease;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.json.Json;
 import org.tallyway.runtime.rpc.RpcMethod;
 

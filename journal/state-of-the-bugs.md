@@ -45,7 +45,6 @@ These remain.
 
 These have no test, and were only read or seen once:
 
-- After an entry is lost for good, `pause` always exits 3. Such a deployment cannot meet the upgrade's "go on only if it succeeds".
 - A refusal whose bar takes over 3 s [reads `invalid` on its repeat](upgrade-to-0.5.0.md).
 - A crooked log that was restarted at once [did not lead within 90 s](shared-cases.md).
 

@@ -54,9 +54,9 @@ class RealLossTest {
                   cluster.payroll().decideLines(List.of(wage("wage", victim))), "receipt"))
           .containsExactly(issued.get(victim).text("receipt"));
       for (int account : List.of(0, WAGES - 1)) {
-        Web.until("a statement is complete", () -> statement(cluster, account).code() == 0);
+        Web.until("a statement is complete", () -> isComplete(statement(cluster, account)));
       }
-      assertThat(statement(cluster, victim, "--demand").code()).isOne();
+      assertThat(statement(cluster, victim, "--demand").out()).contains("NOT COMPLETE");
 
       replaceADiskAndRestartTheOthersInTurn(cluster);
       stopWhileNoWatchRuns(cluster);
@@ -149,6 +149,11 @@ class RealLossTest {
     return run(
         cluster,
         Stream.concat(Stream.of("statement", "--passbook", passbook), Stream.of(options)).toList());
+  }
+
+  /** An account with an entry in the convicted window is told of the conviction, with exit 4. */
+  private static boolean isComplete(Shell.Output statement) {
+    return statement.code() == 0 || statement.code() == 4;
   }
 
   private static Shell.Output run(Cluster cluster, List<String> arguments) {

@@ -20,7 +20,15 @@ A slow board must not stall payments. So once notes are 250 ms late, a watch of 
 
 ## Cost
 
-Each round of grants takes a call and a sync at every board node.
+Each round of grants takes a call and a sync at every board node. Each row is one run, so the figures are rough. The real processes shared four cores of a machine with a load of 270, and `bench` sent 1,000 payments a second for 20 s with no wrong answer. The cost at 6,000 a second on free cores was not measured.
+
+| Run | Without the notes | With them |
+| --- | --- | --- |
+| real processes: median wait, and the slowest 1% | 131 ms, 514 ms | 192 ms, 594 ms |
+| the same: processor time of the board, and of the ledger | 18.0 s, 10.1 s | 21.9 s, 10.3 s |
+| simulated, in three sites: median wait, and the longest while calm | 0.20 s, 0.22 s | 0.20 s, 0.23 s |
+
+**A wrong guess:** that notes are late whenever too few nodes have taken one. That is so of every new leader, whose first grants then left without them. Only the clock decides now.
 
 In three sites, the fourth nearest board node is as far as the second nearest watch. A board that stops delays one round of grants by 250 to 300 ms. With only its own watches, a shard then stops at once, and not after 15 s.
 

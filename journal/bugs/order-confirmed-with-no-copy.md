@@ -12,6 +12,13 @@
 | The same for acts | A ruling is obeyed only once its act is confirmed, and a person must be able to rule when the watches are lost. So a line of the audit feed can still be lost, and the feed says so. |
 | Keep the copied count in the leader's memory only | A new leader that heard no watch would call every old cancellation `in_doubt`. The count is replicated, once the upgrade is finished. |
 
-**Cost.** While no pinned watch runs, `freeze` exits 3 though the freeze holds, a cancellation reads `in_doubt`, and no payout is listed as unsent or resumed. A lane's facts wait behind an unconfirmed cancellation. Otherwise it costs one small entry after each batch of orders.
+**Cost.** While no pinned watch runs, `freeze` exits 3 though the freeze holds, a cancellation reads `in_doubt`, and no payout is listed as unsent or resumed. Otherwise it costs one small entry after each batch of orders.
+
+**A tester then found two faults in the fix,** both while no watch ran.
+
+- The facts stopped at an unconfirmed cancellation, and so did the lane's returns. I had counted that as a cost. Such a cancellation now gets no number until it is copied, once the upgrade is finished. One that is numbered in the moment when the last watch stops still holds the others up.
+- Before the finish, the copied count is not replicated, so a new leader called cancellations `unknown` that 0.5.0 had confirmed. Until then, a leader takes the links from before its lead as copied.
+
+A replica that had restarted since an unconfirmed order said the same of every older cancellation, which it cannot date. It now reads from the uncopied links which slots are in question.
 
 **Tests.** `UncopiedOrdersTest`. One case of `KeptOrdersTest` had asserted that the count confirms a cancellation, and now asserts that it does not.

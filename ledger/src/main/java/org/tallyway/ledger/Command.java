@@ -95,7 +95,10 @@ record Command(Type type, byte[] body) implements Wire {
     /** The leader's own, like the next. */
     FORGET_GATEWAYS,
     ORDERS_COPIED,
-    SETTLE_AND_RETURN
+    SETTLE_AND_RETURN,
+
+    /** The leader's own, with its time and how many links a watch has. */
+    CLOSE_COPIED_FACTS
   }
 
   static Command beginEra(RandomGenerator random) {
@@ -125,6 +128,11 @@ record Command(Type type, byte[] body) implements Wire {
 
   static Command ordersCopied(long links) {
     return new Command(Type.ORDERS_COPIED, new Encoder().u8(VERSION).i64(links).toArray());
+  }
+
+  static Command closeFacts(long utcMs, long linksCopied) {
+    return new Command(
+        Type.CLOSE_COPIED_FACTS, new Encoder().u8(VERSION).i64(utcMs).i64(linksCopied).toArray());
   }
 
   static Command numberReturns() {

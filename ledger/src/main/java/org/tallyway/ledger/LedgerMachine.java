@@ -99,6 +99,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
     earmarking = new Earmarking(store, loop::nanoTime);
     reporting = new Reporting(store, spending, openClaims);
     ofOrders = shard.ofOrders();
+    spending.recallUncopiedCancellations(ofOrders);
     replaying = new Replaying(store, spending, ofOrders);
   }
 
@@ -186,6 +187,7 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
             case DOUBT_RETURNS ->
                 done(store.history()::doubtReturns, LedgerWire.YES_OR_NO.decode(body));
             case CLOSE_FACTS -> done(store::closeFacts, Decoder.parse(body, Decoder::i64));
+            case CLOSE_COPIED_FACTS -> Decoder.parse(body, in -> closeFacts(in.i64(), in.i64()));
             case ROSTER -> done(store.history()::relyOn, Decoder.parse(body, Roster::decode));
             case JUDGE_MARK -> done(store.history()::judge, Decoder.parse(body, Mark::decode));
             case RETURN -> returned(own(LedgerWire.RETURN.decode(body)));
@@ -254,6 +256,10 @@ final class LedgerMachine implements StateMachine<List<Optional<byte[]>>> {
     } catch (InvalidException malformed) {
       return Optional.empty();
     }
+  }
+
+  private Supplier<byte[]> closeFacts(long utcMs, long linksCopied) {
+    return done(copied -> store.closeFacts(utcMs, copied), linksCopied);
   }
 
   private void takeMap(ShardMap map) {

@@ -25,6 +25,7 @@ import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.InvalidException;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.rpc.RpcRequest;
 
 /**
@@ -121,6 +122,7 @@ final class OrderKeepers {
   private final List<Waiting> waiting = new ArrayList<>();
   private final Prefix kept = new Prefix();
   private final Prefix copied = new Prefix();
+  private boolean asked;
 
   /** How many links there were when the watches had last caught up. */
   private long owed;
@@ -229,6 +231,11 @@ final class OrderKeepers {
 
   /** How many links some watch has synced. The board's count would not give them back. */
   long linksCopied() {
+    if (!asked && !SameRelease.isFinished()) {
+      // No earlier leader could say which it had confirmed, and release 0.5.0 needed no copy.
+      copied.growTo(chain.get().count());
+    }
+    asked = true;
     if (!copied.isWhole()) {
       copied.growTo(chain.get().copied());
       copies.values().forEach(copy -> copied.growTo(copy.shared.number()));

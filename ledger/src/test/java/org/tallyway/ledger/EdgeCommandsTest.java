@@ -179,6 +179,7 @@ class EdgeCommandsTest {
       case BEGIN_ERA, CLOSE_FACTS -> Command.closeFacts(edges.number()).body();
       case SETTLE_AND_RETURN ->
           LedgerWire.SETTLEMENTS_AND_RETURNS.encode(edges.of(Settlements.class));
+      case CLOSE_COPIED_FACTS -> Command.closeFacts(edges.number(), edges.number()).body();
       case SLOT_ORDER -> edges.of(SlotOrder.class).toBytes();
       case RETURN_ORDER -> edges.of(ReturnOrder.class).toBytes();
       case INTRODUCE, FORGET_GATEWAYS -> LedgerWire.NAMES.encode(edges.listOf(String.class));

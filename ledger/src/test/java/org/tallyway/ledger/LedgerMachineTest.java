@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.control.Freeze;
+import org.tallyway.ledger.rules.Witnessing;
 import org.tallyway.ledger.store.Origin;
 import org.tallyway.ledger.store.Origin.Rank;
 import org.tallyway.ledger.store.Resumption;
@@ -89,6 +90,41 @@ class LedgerMachineTest {
     present(new Presentation.Claim("bank-0", 1, "g@here", false));
     persistAndReopen();
     assertThat(held(slot).sendingGateway()).isEmpty();
+  }
+
+  @Test
+  void afterARestartOnlyTheCancellationsThatNoWatchHasAreKeptBack() {
+    apply(Command.Type.BEGIN_ERA, Command.beginEra(1).body());
+    apply(Command.Type.BEGIN_ORDERS, Command.beginOrders().body());
+    present(new Presentation.Cancel());
+    apply(Command.Type.ORDERS_COPIED, Command.ordersCopied(2).body());
+    long copiedIndex = machine.appliedIndex();
+    var later =
+        new Presentation(
+            new SlotId(0, 6), Hash.ZERO, SealCheck.NOT_MADE, new Presentation.Cancel());
+    apply(
+        Command.Type.PRESENT,
+        LedgerWire.BUNDLES.encode(List.of(new Bundle(List.of(later), new byte[20]))));
+    machine.persist().join();
+    var byTheBoardAlone =
+        new Witnessing() {
+          @Override
+          public boolean covers(long index) {
+            return true;
+          }
+
+          @Override
+          public boolean coversOrders(long index) {
+            return index <= copiedIndex;
+          }
+        };
+
+    machine =
+        new LedgerMachine(new Ledger.Shard(0, 1), files, loop, Runnable::run, byTheBoardAlone);
+
+    assertThat(machine.spending().look(new SlotId(0, 5)))
+        .isEqualTo(new SlotState.Settled(Fate.CANCELLED));
+    assertThat(machine.spending().look(later.slot())).isEqualTo(new SlotState.Unwitnessed());
   }
 
   @Test

@@ -11,8 +11,10 @@ import org.tallyway.ledgerapi.FactPosition;
 import org.tallyway.ledgerapi.Freezes;
 import org.tallyway.ledgerapi.ShardFacts;
 import org.tallyway.ledgerapi.ShardFreezes;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.spend.Fact;
 import org.tallyway.spend.Presentation;
+import org.tallyway.spend.Settlement;
 import org.tallyway.spend.SlotState;
 
 /** An order takes effect at once, and nobody is told so until a watch could give it back. */
@@ -60,6 +62,34 @@ class UncopiedOrdersTest extends WitnessedShard {
 
     assertThat(look(1)).isEqualTo(CANCELLED);
     assertThat(facts()).containsExactly(Fact.Kind.CANCELLED);
+  }
+
+  @Test
+  void soBeforeTheUpgradeIsFinished() {
+    SameRelease.usePrevious();
+    try {
+      whatWasConfirmedStaysSoUnderALeaderThatHearsNoWatch();
+      assertThat(cancelAndWait(2)).isEqualTo(UNWITNESSED);
+    } finally {
+      SameRelease.useNewest();
+    }
+  }
+
+  @Test
+  void laterFactsPassACancellationThatWaits() {
+    down.addAll(pinned);
+    assertThat(cancelAndWait(1)).isEqualTo(UNWITNESSED);
+
+    assertThat(claim(2)).isEqualTo(GRANTED);
+    settle(new Settlement(slot(2), heldAttempt(2), Settlement.Ending.EXECUTED));
+    pause();
+    assertThat(facts()).containsExactly(Fact.Kind.EXECUTED);
+
+    down.remove("west");
+    pause();
+    assertThat(look(1)).isEqualTo(CANCELLED);
+    pause();
+    assertThat(facts()).containsExactly(Fact.Kind.EXECUTED, Fact.Kind.CANCELLED);
   }
 
   private Optional<SlotState> cancelAndWait(long slot) {

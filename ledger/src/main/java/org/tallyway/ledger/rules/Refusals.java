@@ -26,6 +26,9 @@ final class Refusals {
   /** No ending that {@link #indexes} lacks came later than this. */
   private long floor;
 
+  /** The same for the cancellations that may be with no watch. */
+  private long floorOfUncopied;
+
   Refusals(ClaimStore store, Witnessing witnessed) {
     this.store = store;
     this.witnessed = witnessed;
@@ -37,6 +40,11 @@ final class Refusals {
     var _ = firstIndexOf(new Refused(slot, null), entryBeingApplied());
   }
 
+  /** Notes a cancellation from before this replica started, which no watch may have. */
+  void cancelledEarlier(SlotId slot, long index) {
+    var _ = firstIndexOf(new Refused(slot, null), index);
+  }
+
   /** What may be said of a receipt that the entry being applied presents. */
   SlotState told(SlotId slot, Hash leaf, SlotState state) {
     return state instanceof SlotState.Barred || state instanceof SlotState.Conflict
@@ -46,9 +54,15 @@ final class Refusals {
 
   /** What may be said of a slot. */
   SlotState told(SlotId slot, SlotState state) {
-    return state instanceof SlotState.Settled(Fate fate) && fate != Fate.EXECUTED
-        ? onceWitnessed(indexes.getOrDefault(new Refused(slot, null), floor), state)
-        : state;
+    if (!(state instanceof SlotState.Settled(Fate fate)) || fate == Fate.EXECUTED) {
+      return state;
+    }
+    var ending = new Refused(slot, null);
+    SlotState told = onceWitnessed(indexes.getOrDefault(ending, floor), state);
+    return fate == Fate.CANCELLED
+            && !witnessed.coversOrders(indexes.getOrDefault(ending, floorOfUncopied))
+        ? new SlotState.Unwitnessed()
+        : told;
   }
 
   /** Whether a reader may be told that a rival's claim shuts this leaf out. */
@@ -57,9 +71,7 @@ final class Refusals {
   }
 
   private SlotState onceWitnessed(long index, SlotState state) {
-    boolean isOrder = state.equals(new SlotState.Settled(Fate.CANCELLED));
-    boolean seen = isOrder ? witnessed.coversOrders(index) : witnessed.covers(index);
-    return seen ? state : new SlotState.Unwitnessed();
+    return witnessed.covers(index) ? state : new SlotState.Unwitnessed();
   }
 
   /** The entry's own index may be higher, but no mark lies between the two. */
@@ -70,7 +82,8 @@ final class Refusals {
   private long firstIndexOf(Refused refused, long present) {
     long index = indexes.computeIfAbsent(refused, _ -> present);
     if (indexes.size() > REMEMBERED) {
-      floor = Math.max(floor, indexes.pollFirstEntry().getValue());
+      floorOfUncopied = Math.max(floorOfUncopied, indexes.pollFirstEntry().getValue());
+      floor = Math.max(floor, floorOfUncopied);
     }
     return index;
   }

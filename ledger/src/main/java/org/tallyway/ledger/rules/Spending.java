@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import org.tallyway.ledger.store.ClaimSources;
 import org.tallyway.ledger.store.ClaimStore;
+import org.tallyway.ledger.store.OrderLink;
 import org.tallyway.ledger.store.StoredSlot;
 import org.tallyway.ledger.store.WholeClaim;
 import org.tallyway.ledgerapi.Bundle;
@@ -50,6 +51,11 @@ public final class Spending {
     this.nanoTime = nanoTime;
     this.openClaims = openClaims;
     refusals = new Refusals(store, witnessed);
+  }
+
+  /** Call it once, as the store is opened. */
+  public void recallUncopiedCancellations(OrderLink.Cipher cipher) {
+    store.orders().forEachUncopiedCancellation(cipher, refusals::cancelledEarlier);
   }
 
   /** Gives the state of each presented receipt, in order. */

@@ -140,11 +140,35 @@ public final class Facts {
    * Numbers and dates the open facts.
    *
    * @param lastChange the number of the last change to returns
+   * @param cancellationsToo if not, they stay open
    */
-  void close(long utcMs, long lastChange) {
+  void close(long utcMs, long lastChange, boolean cancellationsToo) {
+    List<Fact> held = cancellationsToo ? List.of() : takeCancellations();
     lastOldChange = Math.min(lastOldChange, lastChange);
     lastUtcMs = Math.clamp(utcMs, 0, Decoder.MAX_NUMBER);
     closeAsOfLastTime();
+    held.forEach(this::add);
+  }
+
+  /** Takes them out of the open facts, with all that follows them for the same slots. */
+  private List<Fact> takeCancellations() {
+    var taken = new ArrayList<Fact>();
+    for (List<Fact> ofRun : open.values()) {
+      var cancelled = new BitSet();
+      for (Fact fact : ofRun) {
+        if (fact.kind() == Fact.Kind.CANCELLED) {
+          cancelled.or(fact.offsets());
+        }
+        var part = (BitSet) fact.offsets().clone();
+        part.and(cancelled);
+        if (!part.isEmpty()) {
+          taken.add(fact.about(part));
+          fact.offsets().andNot(part);
+        }
+      }
+      ofRun.removeIf(fact -> fact.offsets().isEmpty());
+    }
+    return taken;
   }
 
   /**

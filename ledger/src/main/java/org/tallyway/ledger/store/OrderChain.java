@@ -8,6 +8,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.ObjLongConsumer;
 import org.tallyway.ledger.store.OrderLink.Head;
 import org.tallyway.ledger.store.OrderResult.Change;
 import org.tallyway.ledgerapi.Keeping;
@@ -126,6 +127,23 @@ public final class OrderChain {
       return place.equals(Place.START) || place.equals(head.last());
     }
     return place.equals(Place.of(place.number(), stored(place.number()).link()));
+  }
+
+  /**
+   * Shows each slot that a link cancels which no watch is known to have, with that link's index.
+   */
+  public void forEachUncopiedCancellation(
+      OrderLink.Cipher cipher, ObjLongConsumer<SlotId> visitor) {
+    // None is known to be copied until the upgrade is finished, and all count as if they were.
+    for (long number = copied + 1; copied > 0 && number <= count(); number++) {
+      Stored stored = stored(number);
+      for (OrderResult result : cipher.open(number, stored.link()).results()) {
+        if (result instanceof OrderResult.SlotsChanged(var change, var slots)
+            && change == Change.CANCELLED) {
+          slots.forEach(slot -> visitor.accept(slot, stored.index()));
+        }
+      }
+    }
   }
 
   /** The first index at which a mark lies past the link with this number. */

@@ -23,7 +23,7 @@ What they pay beyond that is **unclear**. It settles nothing, but the item names
 | A new field alone | An engine written for 0.5.0 passes over it, and pays. |
 | **New fields, whose sum also counts in `under_way_minor`** | Chosen. That engine goes on not paying, and a person sees why. It needs no knowledge of which release logged a payment. |
 
-For these items, `rest_minor` less `may_be_paid_minor` is what 0.5.0 gave, in the totals too. So a closed period's answer says by itself where it differs. The changelog names the three other cases that change.
+For these items, `rest_minor` less `may_be_paid_minor` is what 0.5.0 gave, in the totals too. So a closed period's answer says by itself where it differs. The changelog names the four other cases that change.
 
 It costs a person's look when a tip follows a failure, or when more comes back after a make-up in another currency. An item whose payment really was the wage stays listed, since no order can close it.
 

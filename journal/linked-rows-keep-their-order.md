@@ -31,13 +31,25 @@ A false tie costs a client only a wait. In a check it would cost a turn for each
 
 A plain chain, such as a wage and its claw-back, and any number of like rows still take one turn. Making every follower wait for its `ref` would be simpler, and would double the rounds of the commonest table.
 
+## Under a fault
+
+A tester saw 3 of 80 stories differ, once, when a leader was killed. `ListOrderTest.soItDoesWhileALaneLosesItsLeader` showed that in 2 of 12 runs.
+
+| Change, each on top of the last | Runs of 12 that failed |
+| --- | --- |
+| A rival that cannot be judged waits unlogged | 2 |
+| On a repeat, a family's logged rows have a turn before the others, since they may lack their parts | 2 |
+| **Later turns wait if a row that they name must be sent again** | 0 |
+
+The first two were guesses from reading. Printing each answer showed the cause: a wage whose lane had no leader was alone in its turn, so nothing noticed that it was missing, and all its followers were logged unjudged. The guesses are kept, since each closes a way that reading shows, but no test needs them.
+
 ## Not waiting for a bank
 
 The command waited for a run's results, and so for its slowest bank. `/v1/payouts/logged` would show a slot, but a follower's order holds only from its acknowledgement. So after 100 ms the command repeats the run with no wait for banks, and goes on at that answer.
 
 ## Cost
 
-Nothing for a list with no `ref`, beyond one pass over it. A family's rows go to one lane's leader, which passes the others' on. Rivals take one look-up, and a round for each turn. With no bound on the turns, a tester saw 120 unlike rivals hold another worker's wage for 11 s, against 2 s in 0.5.0. So a check takes 16 turns, and answers `retry` for the rest. Rows that are logged take no turn, and each repeat gets further.
+Nothing for a list with no `ref`, beyond one pass over it. A family's rows go to one lane's leader, which passes the others' on. Rivals take one look-up, and a round for each turn. With no bound on the turns, a tester saw 120 unlike rivals hold another worker's wage for 11 s, against 2 s in 0.5.0. So a check takes 16 turns, and answers `retry` for the rest. Rows that are logged share one turn, and each repeat gets further.
 A run that a later line depends on is sent twice if its results take over 100 ms. None of this was timed.
 
 ## What is left

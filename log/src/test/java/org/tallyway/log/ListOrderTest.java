@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,7 @@ import org.tallyway.client.payout.PayoutResult;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
+import org.tallyway.runtime.Loop;
 
 /** A list executes just what its rows would, sent one at a time. */
 class ListOrderTest {
@@ -25,6 +27,32 @@ class ListOrderTest {
   @ParameterizedTest(name = "seed {0}, {1} lanes, {2} workers")
   @CsvSource({"1, 1, 30", "2, 2, 30", "3, 1, 150", "4, 2, 150", "5, 3, 150"})
   void randomFamilies(long seed, int lanes, int workers) {
+    compare(seed, lanes, workers, _ -> {});
+  }
+
+  @ParameterizedTest(name = "seed {0}, after {1} ms")
+  @CsvSource({
+    "6, 0", "7, 10", "8, 20", "9, 40", "10, 80", "11, 150", "12, 0", "13, 0", "14, 2", "15, 4",
+    "16, 6", "17, 0"
+  })
+  void soItDoesWhileALaneLosesItsLeader(long seed, long afterMillis) {
+    compare(
+        seed,
+        2,
+        40,
+        rig -> {
+          Loop faults = rig.clock.newLoop();
+          faults.schedule(Duration.ofMillis(afterMillis), rig.node(3)::crash);
+          faults.schedule(
+              Duration.ofMillis(afterMillis + 2500),
+              () -> {
+                rig.node(4).lead();
+                rig.node(3).restart();
+              });
+        });
+  }
+
+  private static void compare(long seed, int lanes, int workers, Consumer<Rig> fault) {
     var random = new Random(seed);
     List<List<Decision>> stories =
         IntStream.range(0, workers).mapToObj(worker -> story(worker, random)).toList();
@@ -45,6 +73,7 @@ class ListOrderTest {
       }
     }
 
+    fault.accept(together.rig);
     send(together, list);
     together.rig.run(20);
 

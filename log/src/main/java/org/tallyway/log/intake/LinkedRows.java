@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -139,6 +140,15 @@ final class LinkedRows {
     return places()
         .filter(this::isOpen)
         .anyMatch(place -> rows.get(place).ref() != null || naming.containsKey(idAt(place)));
+  }
+
+  /** Why rows of a later turn must wait, if one that they name must be sent again. */
+  Optional<RefVerdict> leaveOpenWhatIsNamedBy(List<Decision> later) {
+    Set<String> named = new HashSet<>();
+    later.forEach(row -> row.namedIds().forEach(id -> named.add(IdForms.composed(id))));
+    return places().filter(this::isOpen).mapToObj(this::idAt).anyMatch(named::contains)
+        ? Optional.of(NOT_ALL_LOGGED)
+        : Optional.empty();
   }
 
   private IntStream places() {

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.tallyway.client.log.DecisionResult;
@@ -85,11 +86,11 @@ record RefCheck(
       return;
     }
     if (purpose != Purpose.PAYOUT) {
-      judge(decisions, 0, _ -> {}, done);
+      judge(decisions, _ -> false, 0, _ -> {}, done);
       return;
     }
     if (!new LaterRivals(decisions, Optional.empty()).any()) {
-      logAndReserve(decisions, (results, _) -> done.accept(results));
+      logAndReserve(decisions, _ -> false, (results, _) -> done.accept(results));
       return;
     }
     // Most rows of one worker are no rivals, and only what they lead to can tell.
@@ -103,7 +104,7 @@ record RefCheck(
       List<Decision> decisions, LaterRivals rivals, int turn, Consumer<List<DecisionResult>> done) {
     BitSet later = rivals.in(decisions);
     if (later.isEmpty()) {
-      logAndReserve(decisions, (results, _) -> done.accept(results));
+      logAndReserve(decisions, rivals::has, (results, _) -> done.accept(results));
       return;
     }
     List<Decision> first =
@@ -114,7 +115,10 @@ record RefCheck(
     List<Decision> rest = later.stream().mapToObj(decisions::get).toList();
     logAndReserve(
         first,
-        (ofFirst, open) -> {
+        rivals::has,
+        (ofFirst, ownOpen) -> {
+          Optional<RefVerdict> open =
+              ownOpen.or(() -> new LinkedRows(first, ofFirst).leaveOpenWhatIsNamedBy(rest));
           Consumer<List<DecisionResult>> merged =
               ofRest -> {
                 Iterator<DecisionResult> early = ofFirst.iterator();
@@ -142,10 +146,13 @@ record RefCheck(
    * judged by may be missing.
    */
   private void logAndReserve(
-      List<Decision> decisions, BiConsumer<List<DecisionResult>, Optional<RefVerdict>> done) {
+      List<Decision> decisions,
+      Predicate<Decision> isRival,
+      BiConsumer<List<DecisionResult>, Optional<RefVerdict>> done) {
     Set<String> withTurns = ConcurrentHashMap.newKeySet();
     judge(
         decisions,
+        isRival,
         0,
         withTurns::add,
         results -> {
@@ -195,6 +202,7 @@ record RefCheck(
   /** {@code withTurns} is told each id that must reserve, or get a turn, once it is logged. */
   private void judge(
       List<Decision> decisions,
+      Predicate<Decision> isRival,
       int tries,
       Consumer<String> withTurns,
       Consumer<List<DecisionResult>> done) {
@@ -227,6 +235,7 @@ record RefCheck(
                   () ->
                       judge(
                           contested.stream().map(decisions::get).toList(),
+                          isRival,
                           tries + 1,
                           withTurns,
                           merged));
@@ -241,7 +250,7 @@ record RefCheck(
               verdicts.lackingPlaces(followers).forEach(withTurns);
               return firstReceipts
                   .withheld(repeats(followers, verdicts))
-                  .thenApply(withheld -> plans(decisions, verdicts, withheld));
+                  .thenApply(withheld -> plans(decisions, isRival, verdicts, withheld));
             })
         .thenAcceptAsync(plans -> pass(decisions, plans, answered), front);
   }
@@ -265,13 +274,19 @@ record RefCheck(
   }
 
   private List<Plan> plans(
-      List<Decision> decisions, RefLookUp.Verdicts verdicts, Set<String> withheld) {
+      List<Decision> decisions,
+      Predicate<Decision> isRival,
+      RefLookUp.Verdicts verdicts,
+      Set<String> withheld) {
     Iterator<RefVerdict> each = verdicts.each().iterator();
     FoundIds found = verdicts.found().orElse(FoundIds.NONE);
     List<Plan> plans = new ArrayList<>();
     Map<String, Plan> deferred = new HashMap<>();
     for (Decision decision : decisions) {
-      Plan own = !decision.follows() ? Plan.PASS : plan(decision, each.next(), found, withheld);
+      Plan own =
+          !decision.follows()
+              ? Plan.PASS
+              : plan(decision, isRival.test(decision), each.next(), found, withheld);
       // Of two decisions with one id, the later must not take it while the earlier waits.
       Plan plan = deferred.getOrDefault(decision.id(), own);
       if (plan.defers()) {
@@ -283,7 +298,12 @@ record RefCheck(
   }
 
   /** An id that has its slot is never refused here, since it may have been executed. */
-  private Plan plan(Decision decision, RefVerdict verdict, FoundIds found, Set<String> withheld) {
+  private Plan plan(
+      Decision decision,
+      boolean isRival,
+      RefVerdict verdict,
+      FoundIds found,
+      Set<String> withheld) {
     String id = decision.id();
     if (withheld.contains(id)) {
       return new Plan(true, Optional.of(retry(id, whyNotYet(verdict))), Optional.empty());
@@ -303,7 +323,7 @@ record RefCheck(
     }
     if (verdict instanceof RefVerdict.Go
         || (purpose == Purpose.PAYOUT
-            && !(found.lacks(id) && mustWaitUnlogged(decision, verdict)))) {
+            && !(found.lacks(id) && mustWaitUnlogged(decision, isRival, verdict)))) {
       return Plan.PASS;
     }
     DecisionResult retry = retry(id, whyNotYet(verdict));
@@ -326,10 +346,12 @@ record RefCheck(
 
   /**
    * A second successor must never be logged, and the loser of a race is better refused than
-   * cancelled. One that is early would be dated before what it answers.
+   * cancelled. One that is early would be dated before what it answers. A rival that was logged
+   * unjudged would count as having had its turn, and be judged after later ones.
    */
-  private static boolean mustWaitUnlogged(Decision payout, RefVerdict verdict) {
+  private static boolean mustWaitUnlogged(Decision payout, boolean isRival, RefVerdict verdict) {
     return verdict.equals(Reserving.CONTESTED)
+        || (isRival && verdict.mayLackItsPlace())
         || (verdict instanceof RefVerdict.Wait wait && wait.cause() == RefVerdict.Cause.EARLY)
         || (verdict.isUndecided() && payout.details().replaces() != null);
   }

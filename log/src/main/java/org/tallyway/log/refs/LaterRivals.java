@@ -27,6 +27,7 @@ import org.tallyway.protocol.decision.Kind;
 public final class LaterRivals {
   private final Map<String, Decision> listed = new HashMap<>();
   private final Chain logged;
+  private final Set<String> loggedIds;
 
   /** What each rival draws on. */
   private final Map<Decision, String> rootOf = new HashMap<>();
@@ -39,11 +40,11 @@ public final class LaterRivals {
     list.forEach(row -> listed.putIfAbsent(IdForms.composed(row.id()), row));
     FoundIds known = found.orElse(FoundIds.NONE);
     logged = known.chain();
+    loggedIds = known.payouts().keySet();
     Map<String, List<Decision>> byRoot = new HashMap<>();
     for (List<Integer> family : Families.in(list)) {
       for (Decision row : family.stream().map(list::get).toList()) {
-        // One that is logged has had its turn, so a repeat of a long list gets further each time.
-        if (row.ref() != null && !known.payouts().containsKey(row.id())) {
+        if (row.ref() != null) {
           String root = found.isPresent() ? above(row).getLast() : list.get(family.getFirst()).id();
           byRoot.computeIfAbsent(IdForms.composed(root), _ -> new ArrayList<>()).add(row);
         }
@@ -59,6 +60,10 @@ public final class LaterRivals {
 
   public boolean any() {
     return !rootOf.isEmpty();
+  }
+
+  public boolean has(Decision row) {
+    return rootOf.containsKey(row);
   }
 
   /** The ids that a row's {@code ref}s lead to, nearest first, up to the first that is unknown. */
@@ -100,7 +105,12 @@ public final class LaterRivals {
       Decision row = rows.get(place);
       String id = IdForms.composed(row.id());
       String root = rootOf.get(row);
-      if (root != null) {
+      if (root != null && loggedIds.contains(row.id())) {
+        // It may still lack its part. All such share one turn, so that each repeat gets further.
+        closed.add(root);
+        earlierIds.add(id);
+        continue;
+      } else if (root != null) {
         Decision first = firstInTurn.putIfAbsent(root, row);
         // A hold beside an unlogged one and a release under way is logged unjudged too.
         if (earlierIds.contains(refOf(row))

@@ -1,6 +1,7 @@
 package org.tallyway.gateway.doubt;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,6 +53,19 @@ class GatheredReadsTest {
     assertThat(read(slots)).filteredOn(Optional::isPresent).hasSize(GatheredReads.READS_A_SECOND);
     assertThat(asked).hasSize(GatheredReads.READS_A_SECOND);
     assertThat(read(slots.subList(2000, 2001))).allMatch(Optional::isPresent);
+  }
+
+  /** Expected to fail: each window takes a read of its own, and the reads are rationed. */
+  @Test
+  void payoutsInWindowsOfTheirOwnAreReadWithinAMinute() {
+    List<SlotId> unread = slots(LongStream.range(0, 10_000).map(Windows::firstSlot));
+    for (int second = 0; second < 60; second++) {
+      var answers = read(unread).iterator();
+      unread = unread.stream().filter(_ -> answers.next().isEmpty()).toList();
+    }
+
+    int left = unread.size();
+    assertThatThrownBy(() -> assertThat(left).isZero()).isInstanceOf(AssertionError.class);
   }
 
   private List<Optional<Decision>> read(List<SlotId> slots) {

@@ -122,7 +122,6 @@ final class OrderKeepers {
   private final List<Waiting> waiting = new ArrayList<>();
   private final Prefix kept = new Prefix();
   private final Prefix copied = new Prefix();
-  private boolean asked;
 
   /** How many links there were when the watches had last caught up. */
   private long owed;
@@ -231,11 +230,10 @@ final class OrderKeepers {
 
   /** How many links some watch has synced. The board's count would not give them back. */
   long linksCopied() {
-    if (!asked && !SameRelease.isFinished()) {
-      // No earlier leader could say which it had confirmed, and release 0.5.0 needed no copy.
+    if (!SameRelease.isFinished()) {
+      // Release 0.5.0 needs no copy, and no leader could tell the next which links have one.
       copied.growTo(chain.get().count());
     }
-    asked = true;
     if (!copied.isWhole()) {
       copied.growTo(chain.get().copied());
       copies.values().forEach(copy -> copied.growTo(copy.shared.number()));

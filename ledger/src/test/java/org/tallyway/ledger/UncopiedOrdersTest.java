@@ -65,14 +65,20 @@ class UncopiedOrdersTest extends WitnessedShard {
   }
 
   @Test
-  void soBeforeTheUpgradeIsFinished() {
+  void untilTheUpgradeIsFinishedTheBoardsCountIsEnoughAndWhatItConfirmedStaysSo() {
     SameRelease.usePrevious();
     try {
       whatWasConfirmedStaysSoUnderALeaderThatHearsNoWatch();
-      assertThat(cancelAndWait(2)).isEqualTo(UNWITNESSED);
+      assertThat(cancelAndWait(2)).isEqualTo(CANCELLED);
     } finally {
       SameRelease.useNewest();
     }
+    pause();
+    group.elect(REPLICAS.getFirst());
+    pause();
+
+    assertThat(look(2)).isEqualTo(CANCELLED);
+    assertThat(cancelAndWait(3)).isEqualTo(UNWITNESSED);
   }
 
   @Test

@@ -8,3 +8,6 @@ const { texts } = JSON.parse(text);
 export const { trust, amendments, cases } = JSON.parse(text, (_, value) =>
   typeof value === "string" && value.startsWith("@") ? texts[Number(value.slice(1))] : value,
 );
+
+// Their paper deployment lists no bank, and the page says that a bank paid only if it is listed.
+trust.banks = [{ name: "bank-0" }];

@@ -34,7 +34,16 @@ The rejected options were weighed, and not built.
 ## Cost
 
 With no stop standing, a payout pays one test of a flag as it is opened, and one comparison for each try. With one standing, its worker is reduced to its bare form twice, and a look-up of an unfinished payout decrypts it.
-An order now waits for the search, which runs on the threads for queries.
+An order now waits for the search, which runs on one of the threads for queries. These figures are from a machine with eight times more work than cores.
+
+| Where | Unfinished rows | The search's processor time | The order's answer |
+| --- | --- | --- | --- |
+| the log's test rig, five orders once warm | 40,000 | 0.19 to 0.28 s | |
+| real processes on four cores, four orders | 100,000 | 2.4 to 2.9 s | after 4.5 to 6.4 s |
+| the same | 300,000 | not measured | 503 for each of four orders in a row |
+
+So beside a payday's backlog, an order gets 503 until its search ends, which takes minutes for millions of rows. Meanwhile the gate already holds all that the log would send, and only a file that is fetched can take the wage out.
+A stop that comes during a search waits for the next. Searching on several threads, or keeping a fingerprint of each row in the leader's memory, was not tried.
 
 ## What remains
 

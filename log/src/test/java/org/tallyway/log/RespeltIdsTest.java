@@ -76,6 +76,19 @@ class RespeltIdsTest {
   }
 
   @Test
+  void anotherPersonsIdIsNotNamedInPlaceOfTheRowsOwnTwin() {
+    for (String id : List.of("k7qx", "m8ry")) {
+      assertThat(rig.decide(decision(id, "ann", "A1"))).isInstanceOf(Issued.class);
+    }
+    for (String id : List.of("K7qx", "M8RY")) {
+      assertThat(rig.decide(decision(id, "bo", "A2"))).isInstanceOf(Issued.class);
+    }
+
+    assertThat(ask(List.of("K7QX", "M8ry"), "bo"))
+        .isEqualTo(new Respelt(Set.of("K7QX", "M8ry"), Map.of(), Set.of()));
+  }
+
+  @Test
   void marksBarNoDecision() {
     log(List.of("payRun-7"));
 

@@ -409,14 +409,17 @@ record RefCheck(
         .thenAcceptAsync(
             reasons ->
                 done.accept(
-                    results.stream()
-                        .map(
-                            result ->
-                                !barred.contains(result.id())
-                                    ? result
-                                    : reasons
-                                        .map(known -> known.getOrDefault(result.id(), result))
-                                        .orElse(NoReceiptResults.noLeader(result.id())))
+                    IntStream.range(0, results.size())
+                        .mapToObj(
+                            i -> {
+                              String id = decisions.get(i).id();
+                              DecisionResult result = results.get(i);
+                              return !barred.contains(id)
+                                  ? result
+                                  : reasons
+                                      .map(known -> known.getOrDefault(id, result))
+                                      .orElse(NoReceiptResults.noLeader(id));
+                            })
                         .toList()),
             front);
   }

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -141,10 +140,14 @@ public record Respellings(HeldNames names, UnmarkedEntries accounts, Executor wo
     Map<String, String> heldAs = new HashMap<>();
     Set<String> unchecked = new HashSet<>();
     for (Signs its : all) {
-      Optional<String> twin =
-          its.twins.stream().filter(each -> counting.contains(held.of(each))).findFirst();
-      twin.ifPresent(each -> heldAs.put(its.id, each));
-      if (twin.isPresent() || its.marks.stream().map(held::of).anyMatch(TAKEN::contains)) {
+      List<String> twins =
+          its.twins.stream().filter(each -> counting.contains(held.of(each))).toList();
+      boolean marked = its.marks.stream().map(held::of).anyMatch(TAKEN::contains);
+      // A caller may clear a row by the id that is named, so that must be all there is against it.
+      if (twins.size() == 1 && !marked) {
+        heldAs.put(its.id, twins.getFirst());
+      }
+      if (!twins.isEmpty() || marked) {
         found.add(its.id);
       } else if (Stream.concat(its.twins.stream(), its.marks.stream())
           .anyMatch(name -> held.of(name) == State.UNKNOWN)) {

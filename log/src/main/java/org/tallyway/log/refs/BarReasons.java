@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,9 +32,9 @@ public record BarReasons(RefLookUp refs) {
     List<String> reasons =
         refusals.stream()
             .filter(each -> KEPT.contains(each.reason()))
-            .map(each -> nameOf(each.id(), each.reason()))
+            .map(each -> nameOf(idOf(each), each.reason()))
             .toList();
-    return refs.bar(refusals.stream().map(DecisionResult::id).toList(), patience)
+    return refs.bar(refusals.stream().map(BarReasons::idOf).toList(), patience)
         .thenCombine(refs.bar(reasons, patience), (ids, _) -> ids);
   }
 
@@ -62,6 +63,10 @@ public record BarReasons(RefLookUp refs) {
                           "a decision with this id could not follow the one that it named, so this id is barred")));
     }
     return refusals;
+  }
+
+  private static String idOf(DecisionResult refusal) {
+    return Objects.requireNonNull(refusal.id());
   }
 
   /** This is stored. */

@@ -54,6 +54,10 @@ class UncopiedOrdersTest extends WitnessedShard {
 
   @Test
   void whatWasConfirmedStaysSoUnderALeaderThatHearsNoWatch() {
+    cancelAndElectWithNoWatch();
+  }
+
+  private void cancelAndElectWithNoWatch() {
     assertThat(cancelAndWait(1)).isEqualTo(CANCELLED);
 
     down.addAll(pinned);
@@ -68,7 +72,7 @@ class UncopiedOrdersTest extends WitnessedShard {
   void untilTheUpgradeIsFinishedTheBoardsCountIsEnoughAndWhatItConfirmedStaysSo() {
     SameRelease.usePrevious();
     try {
-      whatWasConfirmedStaysSoUnderALeaderThatHearsNoWatch();
+      cancelAndElectWithNoWatch();
       assertThat(cancelAndWait(2)).isEqualTo(CANCELLED);
     } finally {
       SameRelease.useNewest();

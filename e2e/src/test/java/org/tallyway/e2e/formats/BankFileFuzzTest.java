@@ -61,7 +61,7 @@ class BankFileFuzzTest {
     Method next = Trial.method("cli.pay.DecisionTable", "next");
     Object options =
         construct(
-            Class.forName("org.tallyway.cli.pay.TableOptions$Given"),
+            Class.forName("org.tallyway.cli.table.TableOptions$Given"),
             Optional.empty(),
             Set.of(),
             Set.of(),

@@ -129,23 +129,27 @@ public final class Resuming {
                     .forEach(slot -> resumed.add(new SlotId(each.getKey(), slot)));
               }
               if (resumed.isEmpty()) {
-                all.forEach(each -> refuseIfAnyIsLeft(each.getValue()));
+                for (var each : all) {
+                  JsonValue reply = each.getValue();
+                  long unseen = reply.has("unseen") ? reply.number("unseen") : 0;
+                  refuseIfAnyIsLeft(reply.number("stopped"), unseen, reply.number("own"));
+                }
               }
               return resumed;
             });
   }
 
   /** Only if nothing was done, which a refusal must mean. */
-  private static void refuseIfAnyIsLeft(JsonValue reply) {
-    if (reply.number("stopped") > 0) {
+  private static void refuseIfAnyIsLeft(long stopped, long unseen, long own) {
+    if (stopped > 0) {
       throw new Problem(
           409, "conflict", "A stop covers this payout's worker or account. Lift it first.");
-    } else if (reply.has("unseen") && reply.number("unseen") > 0) {
+    } else if (unseen > 0) {
       throw new Problem(
           409,
           "conflict",
           "This payout has been listed more than once, so its id alone may mean an earlier listing. Look it up, and resume that line, or give its outcome_at_ms in 'seen_at_ms'.");
-    } else if (reply.number("own") > 0) {
+    } else if (own > 0) {
       throw new Problem(
           403,
           PayoutQueries.OWN_PAYOUT,

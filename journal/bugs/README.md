@@ -777,3 +777,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [restored-board-takes-every-bond](restored-board-takes-every-bond.md) | After the board was restored, the log gave receipts that it could not prove |
 | [fast-clock-at-unfreeze-stops-ageing](fast-clock-at-unfreeze-stops-ageing.md) | One fast clock at an unfreeze switched the age limit off |
 | [json-twin-hides-behind-anothers-id](json-twin-hides-behind-anothers-id.md) | A JSON twin passed behind another worker's id |
+| [make-up-at-a-mirror-stayed-owed](make-up-at-a-mirror-stayed-owed.md) | A part that the old system had made up stayed plainly owed |

@@ -98,7 +98,7 @@ final class MakeUps {
   }
 
   private void place(List<Linked> tries, DatedOutcome failure) {
-    if (tries.stream().noneMatch(each -> mayAnswer(each, failure))) {
+    if (tries.stream().noneMatch(each -> mayAnswer(each, failure) || isMirrored(each, failure))) {
       return;
     }
     Brief first = tries.getFirst().decision();
@@ -123,6 +123,12 @@ final class MakeUps {
         || ((failure.outcome() == PaymentOutcome.PAID
                 || failure.outcome() == PaymentOutcome.RETURNED)
             && payment.stateAt(failure.atMs() - 1).outcome() == PaymentOutcome.NOT_SENT);
+  }
+
+  /** A mirror dates a failure when it hears of it, which may be long after the old system did. */
+  private boolean isMirrored(Linked payment, DatedOutcome failure) {
+    return Stream.concat(wage.history.stream(), payment.history.stream())
+        .anyMatch(row -> row.outcome() == PaymentOutcome.RECORDED && row.atMs() <= failure.atMs());
   }
 
   private void follow(Round round, List<Linked> tries, Map<Long, List<Change>> changes) {

@@ -189,6 +189,27 @@ class WorkListsTest {
   }
 
   @Test
+  void aPaymentThatAMirrorHadBeforeItHeardOfTheReturnMayHaveMadeItUp() {
+    pay("wage", 100, RECORDED);
+    follow("rest", Kind.PAY, "wage", 30, RECORDED);
+    change("wage", RECORDED, 30);
+
+    assertThat(brief(open(store), OpenList.OWED, NOW)).containsExactly("wage 30 30 30 by [rest]");
+  }
+
+  /** Expected to fail: every payment that names an earlier try is taken to have been judged. */
+  @Test
+  void aPaymentThatNamesTheFirstTryAfterItsReissueFailedMayBeTheWage() {
+    pay("wage", 100, REJECTED);
+    reissue("again", "wage", 100, REJECTED);
+    follow("by-hand", Kind.PAY, "wage", 100, PAID);
+    List<String> owed = brief(open(store), OpenList.OWED, NOW);
+
+    assertThatThrownBy(() -> assertThat(owed).containsExactly("again 100 100 100 by [by-hand]"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
   void whatWasMadeUpOfAReleaseIsNotHeldAgain() {
     log(decision("hold", Kind.HOLD, 60, "EUR", null, null), RECORDED);
     follow("free", Kind.RELEASE, "hold", 60, PAID);

@@ -1,5 +1,6 @@
 package org.tallyway.gateway.bank.stripe;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
@@ -9,6 +10,13 @@ class StripeLimitsTest {
   @Test
   void aFewGatewaysShareTheTransfersThatMayBeOut() {
     IntStream.rangeClosed(1, 36).forEach(StripeLimitsTest::assertWithinTheLimit);
+  }
+
+  /** Expected to fail: each of 19 gateways has one place, and a lane works through seven. */
+  @Test
+  void theGatewaysOfOneLaneCanUseMostPlaces() {
+    assertThatThrownBy(() -> assertThat(7 * StripeLimits.transfersAtOnce(19)).isGreaterThan(25))
+        .isInstanceOf(AssertionError.class);
   }
 
   private static void assertWithinTheLimit(int gateways) {

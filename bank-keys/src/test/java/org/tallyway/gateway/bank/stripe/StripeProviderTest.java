@@ -1,5 +1,6 @@
 package org.tallyway.gateway.bank.stripe;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -356,6 +357,19 @@ class StripeProviderTest {
     assertThat(words.getFirst()).isInstanceOf(Word.NotTaken.class);
     assertThat(words.getLast()).isEqualTo(new Word.Executed());
     assertThat(stripe.made.getFirst().reversedMinor).isEqualTo(250);
+  }
+
+  /** Expected to fail: a look-up reads the claw-back's own group, which is always empty. */
+  @Test
+  void aLookUpFindsAClawBackThatWasMade() {
+    send();
+    assertThat(clawBack(0, 250)).isEqualTo(new Word.Executed());
+    var word = new CompletableFuture<Word>();
+
+    provider.lookUp(new Attempt("TW000000-1-0", 4), word::complete);
+
+    assertThatThrownBy(() -> assertThat(word.join()).isEqualTo(new Word.Executed()))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

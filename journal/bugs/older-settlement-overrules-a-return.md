@@ -11,6 +11,8 @@
 **The fix caused two bugs,** which its tester found. An outdated report was still filed, so the bank's newest word then passed for a repeat of it, and a paid wage stayed `rejected`. And a later word on the whole file hid a transfer's return.
 Now a word that names the transfer counts if its time is the latest, however it is worded, and only such a word outdates a return.
 
-**What remains.** A settlement and its return that are read together leave the wage in doubt until a person rules.
+A second tester found that an outdated settlement still lent its name to a later word on the whole file, which is mended too.
+
+**What remains.** After the bank has taken a return back, the ledger ignores its next return, so four words in turn leave an unpaid wage `paid`, with a note. More sequences reach that now, but three words had paid a wage twice, which is worse. A settlement and its return that are read together leave the wage in doubt until a person rules.
 
 **Test.** `LaterReportsTest.aReportThatComesLateOverrulesNoNewerOne`.

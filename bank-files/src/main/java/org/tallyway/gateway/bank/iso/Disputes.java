@@ -187,7 +187,7 @@ final class Disputes {
     }
     boolean calledUnpaid =
         said.hasFault() || ruled.filter(ruling -> ruling != Ending.EXECUTED).isPresent();
-    if (calledUnpaid && said.isSettled() && latest.hasSettlement() && !latest.hasRejection()) {
+    if (calledUnpaid && latest.isSettlement(said) && !latest.hasRejection()) {
       lateExecutions.add(new LateWord(attempt, true).name(), "");
     }
   }

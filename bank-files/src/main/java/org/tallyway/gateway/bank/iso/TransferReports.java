@@ -50,7 +50,13 @@ record TransferReports(Set<Word> words) {
 
   /** Whether that is certainly meant for this transfer, and not only for the rest of its file. */
   boolean isSettled() {
-    return words.contains(Word.SETTLED) || (hasSettlement() && !words.contains(Word.SINGLED_OUT));
+    return isSettlement(this);
+  }
+
+  /** The same, of one report among all. */
+  boolean isSettlement(TransferReports all) {
+    return words.contains(Word.SETTLED)
+        || (hasSettlement() && !all.words.contains(Word.SINGLED_OUT));
   }
 
   /** Whether some report rejects it in a way that can be final. */

@@ -331,6 +331,7 @@ class LaterReportsTest {
   @CsvSource({
     "10 RJCT AC04; 09 ACSC, ''",
     "08 ACSC; 10 RJCT AC04; 09 ACCC, TW3FA91C-0-1",
+    "10 RJCT AC04; 08 ACSC; 11 file ACSC, ''",
     "10 ACSC; 09 RJCT AC04, ''"
   })
   void aReportThatComesLateOverrulesNoNewerOne(String hoursAndWords, String returned)

@@ -110,6 +110,7 @@ and the choice. An entry's figures compare options as the code then stood. The p
 | [statement-memory](statement-memory.md) | Each bank's statements are remembered, so a payment is awaited before it is missing. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What ending the known losses cost, and which regression scripts its rules outdated. |
 | [shared-cases](shared-cases.md) | Which regression scripts were run against the rebuilt payment path, and the verdict on each that failed. |
+| [bugs-of-0.4.0-and-0.5.0](bugs-of-0.4.0-and-0.5.0.md) | What those releases fixed and left, with their costs, failed seeds and leads. |
 | [callers](callers.md) | Tokens that every lane merges, a lease from any leader, and a feed of orders. |
 | [stops](stops.md) | The leader marks a stopped worker's rows as over every limit, and the machine turns back rows that a newer stop has overtaken. |
 | [one-gate-for-stops](one-gate-for-stops.md) | The dispatcher and every answer ask one gate, and a search of the book takes back or names what had passed it. |

@@ -329,7 +329,7 @@ A model that had written none of the changes read each removed line, except in `
 
 `StallsTest.anOpenPayout…` failed at a3197b39, with 1.518 against 1.5. At 3a1f863a it gives 1.25 with either engine, and seeds 2 to 8 give 1.33 to 1.45. Its limit, load and seed are the same. Which commit cured it was not traced.
 
-`SitesTest` is as it was first written, but its [stall at a healing](state-of-the-bugs.md) is hidden and not fixed. Seeds 1 to 8 now stall for 1.4 to 1.7 s against 2.
+`SitesTest` is as it was first written, but its [stall at a healing](bugs/returning-gateway-sends-cash-outs-to-the-backlog.md) was then hidden and not fixed. Seeds 1 to 8 now stall for 1.4 to 1.7 s against 2.
 
 These are as strict:
 

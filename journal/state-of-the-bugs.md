@@ -9,7 +9,7 @@ Earlier releases' bugs, failed seeds and leads are [kept apart](bugs-of-0.4.0-an
 | --- | --- | --- |
 | 1.1 A crowded bucket hides a decision | [Fixed](vouching-for-what-can-be-verified.md) | One crowd can take each later bond, which needs a rule of the board. One colluding watch can pass a voided claim for all. |
 | 1.2 One call, or many connections, halt a group | Fixed | A throw in background work can still end it in silence. |
-| 1.3 Old disks pay twice | Fixed for [a shard](grants-outlast-a-site.md), and for [a lane of five](asking-the-ledger-after-a-short-round.md) | Each entry says what remains. |
+| 1.3 Old disks pay twice | Fixed for [a shard](grants-outlast-a-site.md), and for [a lane of five](asking-the-ledger-after-a-short-round.md) | Each entry says what remains. In a lane, a follower that stalls over a pressed seal can still [lose its doubt](../docs/known-issues.md): `OldDiskCheck` should take the lowest doubt of its peers, or keep the slot in the replicated state. |
 | 1.4 A loss takes bond after bond | Fixed, in [the log](lost-objects.md) and [the watch](silence-is-no-loss.md) | A backup from before a write-off cannot catch up. |
 | 1.5 Keys, tokens and logs | Fixed | K46 was not tried. The account key still signs pinnings. |
 | 2.1 Stops | [Fixed](one-gate-for-stops.md) | A stop's search takes about 5 s for 100,000 unfinished payouts, and a file that is fetched meanwhile can carry the wage. |

@@ -10,7 +10,7 @@ Earlier releases' bugs, failed seeds and leads are [kept apart](bugs-of-0.4.0-an
 | 1.1 A crowded bucket hides a decision | [Fixed](vouching-for-what-can-be-verified.md) | One crowd can take each later bond, which needs a rule of the board. One colluding watch can pass a voided claim for all. |
 | 1.2 One call, or many connections, halt a group | Fixed | A throw in background work can still end it in silence. |
 | 1.3 Old disks pay twice | Fixed for [a shard](grants-outlast-a-site.md), and for [a lane of five](asking-the-ledger-after-a-short-round.md) | Each entry says what remains. In a lane, a follower that stalls over a pressed seal can still [lose its doubt](../docs/known-issues.md): `OldDiskCheck` should take the lowest doubt of its peers, or keep the slot in the replicated state. |
-| 1.4 A loss takes bond after bond | Fixed, in [the log](lost-objects.md) and [the watch](silence-is-no-loss.md) | A backup from before a write-off cannot catch up. |
+| 1.4 A loss takes bond after bond | Fixed, in [the log](lost-objects.md) and [the watch](silence-is-no-loss.md) | A backup from before a write-off cannot catch up. K31 is fixed in part: `LastToAnswer` takes a board that is silent for 1 s for stopped, so an election lets the last replica leave. It should go by refused connections. |
 | 1.5 Keys, tokens and logs | Fixed | K46 was not tried. The account key still signs pinnings. |
 | 2.1 Stops | [Fixed](one-gate-for-stops.md) | A stop's search takes about 5 s for 100,000 unfinished payouts, and a file that is fetched meanwhile can carry the wage. |
 | 2.2 Linked rows | [Fixed](linked-rows-keep-their-order.md) | |
@@ -18,7 +18,7 @@ Earlier releases' bugs, failed seeds and leads are [kept apart](bugs-of-0.4.0-an
 | 2.4 Bank files | Fixed | K13 and K15 were not tried. |
 | 2.5 `owed` | [Fixed](what-is-owed-is-a-balance.md) | A `pay` that names an earlier try is not shown. |
 | 2.6 The move from an old system | Fixed | Scattered shadow payouts are read slowly after a restart. |
-| 2.7 Tables | Fixed | K9 was not tried. |
+| 2.7 Tables | Fixed | K9 was not tried. Two stray quotation marks with a space after each can still swallow a row. |
 | 2.8 Ids that come again | [Fixed in part](ids-that-come-again.md) | **Over HTTP and in the library a twin id is still paid (K2).** K10 was tried and refused sound ids. K11 was not tried. |
 | 3.1 Joint statements | [Fixed](one-verdict-for-a-link.md) | K67 was not tried. |
 | 4.1 Resuming | Fixed | |
@@ -55,11 +55,12 @@ These are open too. Their causes and cures come from reading.
 ## What the fixes' testers found
 
 Six more testers each took several fixes, on a machine whose load average was mostly 200 to 350, so they judged no timings. **Every one of them found a bug, and a fix had caused over half of those.** Each fix's entry has its own.
-Still open are the later bonds of row 1.1, the earlier try of row 2.5, and [a file bank's second return](bugs/older-settlement-overrules-a-return.md).
+Those that are still open stand under "Left" above, apart from [a file bank's second return](bugs/older-settlement-overrules-a-return.md), and one that K24's fix caused: a cancellation just after the last watch dies keeps its lane's returns out of the feed until a watch is back. One try at that failed.
 
 No tester has run these on real processes:
 
-- The second round of fixes, apart from those to reports, uploads, tables and batches.
+- The log's half of row 1.4, and the fixes for a restored board, a fast clock and a returning gateway.
+- The second round of fixes, apart from those to reports, tables, rivals and batches.
 - A site's snapshot under row 1.3, gateways with differing settings, and stops beside bank files.
 - The page in a browser, descriptors at the log, and signing from a watch's pack.
 - File banks and mirrors during a rolling upgrade.
@@ -67,13 +68,13 @@ No tester has run these on real processes:
 The rolling upgrade itself held: forward, back, forward and finished under light load, and with two lanes and two shards on differing releases.
 
 Many of the new tests were seen to fail on the old code, but not all. For rows 1.2's connections, 1.5, 2.4, 2.7, 2.8, 3.1 and 4.1, and for the second round, the evidence is mostly a script that failed before and passes now.
-Most old tests that a fix changed were read by its tester, and found as strict. `StarvedWatchTest`'s fixture is new. Nobody has checked `moments.json`, `PaperLog`, or why `WitnessedShard` drops a call in flight.
+Most old tests that a fix changed were read by its tester, and found as strict. `PayoutsTest`'s new test of linked rows failed under load, since its last holds outlasted the command. Its tester found a first replacement weaker, so it now runs the command once and waits for the bank, as that tester advised. Nobody has checked `moments.json`, `PaperLog`, or why `WitnessedShard` drops a call in flight.
 
 ## Costs
 
-**None has been timed.** By reading, these are on the path of a payment or a file:
+**None has been timed on a quiet machine.** These are on the path of a payment or a file:
 
-- Each round of grants waits for a sync at four board nodes.
+- Each round of grants waits for a sync at four board nodes. In one noisy run at 1,000 a second, the median wait rose from 131 to 192 ms, and the board's processor time by 22%.
 - Every try and every receipt passes the gate for stops.
 - JSON lines ask each lane for spellings.
 - Rivals in a list take a round each, and a run of a table may be sent twice.

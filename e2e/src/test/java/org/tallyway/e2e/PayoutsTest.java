@@ -2,7 +2,6 @@ package org.tallyway.e2e;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,16 +83,12 @@ class PayoutsTest {
     }
     Path file = Files.writeString(cluster.file("linked.csv"), table);
 
+    Shell.Output results = cluster.run("payout", file.toString());
+
     // A worker's last hold waits for two audits, which may outlast the command.
-    Web.until(
-        "every row is executed",
-        () -> {
-          List<String> statuses =
-              Payroll.field(
-                  assertDoesNotThrow(() -> cluster.run("payout", file.toString())), "status");
-          assertThat(statuses).hasSize(160).isSubsetOf("executed", "pending");
-          return !statuses.contains("pending");
-        });
+    assertThat(Payroll.field(results, "status")).hasSize(160).isSubsetOf("executed", "pending");
+    List<String> ids = Payroll.field(results, "id");
+    Web.until("every row is executed", () -> cluster.paidIds().containsAll(ids));
   }
 
   @Test

@@ -1272,7 +1272,7 @@ paths:
   /v1/lacking:
     get:
       operationId: getLacking
-      tags: [log, watch]
+      tags: [log]
       summary: Which of up to 4,096 entries of one sealed window are damaged or given up on this node, as a list of their indexes
       parameters:
         - $ref: "#/components/parameters/QueryLane"

@@ -142,11 +142,15 @@ public final class ArchiveRoutes {
         .taking("lane", "slot", "limit")
         .get(ArchivePaths.ENTRIES, Routes.Access.PUBLIC, forBinary.running(this::entries));
     routes
-        .taking("lane", "slot", "limit")
-        .get(ArchivePaths.LACKING, Routes.Access.PUBLIC, forBinary.running(this::lacking));
-    routes
         .taking("lane", "from", "to")
         .get(ArchivePaths.CONSISTENCY, Routes.Access.PUBLIC, forJson.running(this::consistency));
+  }
+
+  /** For a log node, since only its word says that an entry is lost. */
+  public void addLackingTo(Routes routes) {
+    routes
+        .taking("lane", "slot", "limit")
+        .get(ArchivePaths.LACKING, Routes.Access.PUBLIC, forBinary.running(this::lacking));
   }
 
   /** Runs another public route's handler on the threads that read statements. */

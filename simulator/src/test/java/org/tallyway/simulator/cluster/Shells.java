@@ -499,6 +499,7 @@ final class Shells {
         new ArchiveRoutes(
             shelf, boardNow, new Forwarder(life.http(life.loop), _ -> List.of()), readers, readers);
     served.addTo(routes);
+    served.addLackingTo(routes);
     return served;
   }
 }

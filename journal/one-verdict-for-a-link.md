@@ -38,3 +38,10 @@ One shape is misread. A link has an IBAN at every bank, and also an IBAN at one 
 ## Not done
 
 The entry `moved`, by which [a hold that was paid elsewhere](what-a-statement-says-is-held.md) would leave a single account's statement, is a new kind of entry for every reader. It was not built. A joint link with both accounts already subtracts it.
+
+## What its tester found
+
+| Bug | Fix | Test |
+| --- | --- | --- |
+| With a trust file from before a bank was added, an old link read as complete without that bank's wage. 0.5.0 was right. | The command read its list of banks before the board's amendments, and now does so after. | `OldTrustFileTest` |
+| A link with one IBAN both at a named bank and at every bank read "nothing found". | The log keeps that IBAN's run unbroken. Links that it has made already stay so. | `PassbookMakerTest.anIbanThatIsAlsoNamedAtOneBankKeepsItsRun` |

@@ -112,14 +112,15 @@ public final class StatementCommand extends Subcommand {
     }
     Genesis genesis = target.trust().genesis();
     JointPassbook passbooks = passbooks(genesis);
-    Banks banks = Banks.in(target.trust());
-    Optional<ReferenceSearch> search =
-        Optional.ofNullable(reference)
-            .map(text -> new ReferenceSearch(text, Optional.ofNullable(booking), genesis, banks));
     Optional<PublicPart> given = receipt(passbooks);
     try (var deployment = new Deployment(target);
         Draft jsonFile = saved == null ? null : Draft.replacingOnly(SAVED_BEGINNING, saved);
         Draft csvFile = csv == null ? null : Draft.replacingOnly(CSV_BEGINNING, csv)) {
+      // Only now has the trust file been brought up to the board's amendments.
+      Banks banks = Banks.in(target.trust());
+      Optional<ReferenceSearch> search =
+          Optional.ofNullable(reference)
+              .map(text -> new ReferenceSearch(text, Optional.ofNullable(booking), genesis, banks));
       var joint = new JointStatement(banks);
       Optional<StatementCsv> table =
           csvFile == null

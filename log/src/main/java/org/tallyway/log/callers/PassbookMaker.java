@@ -36,9 +36,15 @@ record PassbookMaker(Banks banks, List<String> names) {
       require(
           each.bank().isPresent() || Ibans.isValid(account),
           "an account that is no IBAN needs its bank, since it may be another person's at another");
-      for (String bank : each.bank().map(List::of).orElse(names)) {
-        parts.add(keyOf(bank).passbook(account));
+      List<Passbook> its =
+          each.bank().map(List::of).orElse(names).stream()
+              .map(bank -> keyOf(bank).passbook(account))
+              .toList();
+      if (each.bank().isEmpty()) {
+        // A reader knows an IBAN at every bank by its unbroken run.
+        parts.removeAll(its);
       }
+      parts.addAll(its);
     }
     boolean isForAll = order.accounts().stream().anyMatch(each -> each.bank().isEmpty());
     return new JointPassbook(parts, isForAll ? OptionalInt.of(names.size()) : OptionalInt.empty());

@@ -44,6 +44,12 @@ class PassbookMakerTest {
   }
 
   @Test
+  void anIbanThatIsAlsoNamedAtOneBankKeepsItsRun() {
+    assertThat(maker.make(order(at("new", IBAN), anywhere(IBAN))).parts())
+        .containsExactly(OLD.passbook(IBAN), NEW.passbook(IBAN));
+  }
+
+  @Test
   void noBeginningOfALinkPassesForAWholeOne() {
     String text = maker.make(order(anywhere(IBAN), at("old", "1234"))).format(GENESIS);
 

@@ -393,3 +393,8 @@ No check that was put back found a bug.
 ## The judge of `treasury` is stricter
 
 It gained [three checks](promise-check.md#the-plan-treasury), and lost none. The plan's load, faults and limits are the same. In `test_treasury.py` the sandbox's transfers now carry their terms, and no assertion changed.
+
+## `PayingAnewTest` no longer leaves a bar to chance
+
+It demands that its twelve seeds have paid anew on each word. `barred` needed a cancellation to win a race and to be answered first, and at c3b83ddf no seed had that. None had a breach.
+Each run now has one more wage, which is cancelled before its first request. The seeds, the other wages and every assertion are the same.

@@ -2,6 +2,7 @@ package org.tallyway.simulator.clients;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,8 +59,13 @@ public final class Employer {
     /** It takes two calls, and its account is closed. */
     REJECTED_BY_RECEIPT,
     RETURNED,
-    RETURNED_IN_PART
+    RETURNED_IN_PART,
+    /** It is cancelled before its first request leaves. Each run has one such wage. */
+    BARRED
   }
+
+  private static final List<Twist> BY_CHANCE =
+      List.copyOf(EnumSet.complementOf(EnumSet.of(Twist.BARRED)));
 
   /** What the person does on finding it listed as not sent. */
   private enum Remedy {
@@ -118,7 +124,10 @@ public final class Employer {
   }
 
   public void oweWage() {
-    begin("w" + wages++, 0, dice.oneOf(List.of(Twist.values())));
+    if (wages == 0) {
+      begin("barred", 0, Twist.BARRED);
+    }
+    begin("w" + wages++, 0, dice.oneOf(BY_CHANCE));
   }
 
   private void begin(String wage, int number, Twist twist) {
@@ -158,7 +167,9 @@ public final class Employer {
     if (it.paid && awaitsReturn) {
       sendBack(it, Return.WHOLE);
     }
-    if (it.receipt == null || it.replaced || it.takesTwoCalls() || dice.oneIn(2)) {
+    if (it.twist == Twist.BARRED && !it.replaced) {
+      cancel(it);
+    } else if (it.receipt == null || it.replaced || it.takesTwoCalls() || dice.oneIn(2)) {
       send(it);
     } else {
       get("/v1/payouts?id=" + it.decision.id(), payout -> hear(it, payout));

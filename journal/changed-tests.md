@@ -397,4 +397,9 @@ It gained [three checks](promise-check.md#the-plan-treasury), and lost none. The
 ## `PayingAnewTest` no longer leaves a bar to chance
 
 It demands that its twelve seeds have paid anew on each word. `barred` needed a cancellation to win a race and to be answered first, and at c3b83ddf no seed had that. None had a breach.
-Each run now has one more wage, which is cancelled before its first request. The seeds, the other wages and every assertion are the same.
+Each run now has one more wage, whose cancellation leaves 30 ms before its request, and which heeds only the cancellation's answer. The seeds and assertions are the same, but the other wages' draws shift.
+A first version sent no request until the bar was answered. An independent reader called that weaker, since nothing raced.
+
+## `PayoutsTest` lets a worker's last hold outlast the command
+
+Its new test of linked rows demanded `executed` for all 160. At a load average of 300, the last holds, which wait for two audits, were still `pending`. Those 40 may now be, and must then be executed within two minutes with no repeat. That eases the time, and not the order, which is what it tests.

@@ -68,7 +68,7 @@ No tester has run these on real processes:
 The rolling upgrade itself held: forward, back, forward and finished under light load, and with two lanes and two shards on differing releases.
 
 Many of the new tests were seen to fail on the old code, but not all. For rows 1.2's connections, 1.5, 2.4, 2.7, 2.8, 3.1 and 4.1, and for the second round, the evidence is mostly a script that failed before and passes now.
-Most old tests that a fix changed were read by its tester, and found as strict. `PayoutsTest`'s new test of linked rows failed under load, since its last holds outlasted the command. Its tester found a first replacement weaker, so it now runs the command once and waits for the bank, as that tester advised. Nobody has checked `moments.json`, `PaperLog`, or why `WitnessedShard` drops a call in flight.
+Most old tests that a fix changed were read by its tester, and found as strict. Two [were replaced after they failed](changed-tests.md#payinganewtest-no-longer-leaves-a-bar-to-chance). Ten cases of `moments.json` have lost their `unfetched` entry.
 
 ## Costs
 

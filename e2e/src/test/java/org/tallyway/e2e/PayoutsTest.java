@@ -86,8 +86,12 @@ class PayoutsTest {
     Shell.Output results = cluster.run("payout", file.toString());
 
     // A worker's last hold waits for two audits, which may outlast the command.
-    assertThat(Payroll.field(results, "status")).hasSize(160).isSubsetOf("executed", "pending");
     List<String> ids = Payroll.field(results, "id");
+    List<String> statuses = Payroll.field(results, "status");
+    assertThat(statuses).hasSize(160).isSubsetOf("executed", "pending");
+    assertThat(ids)
+        .filteredOn(id -> statuses.get(ids.indexOf(id)).equals("pending"))
+        .allMatch(id -> id.startsWith("order-again-"));
     Web.until("every row is executed", () -> cluster.paidIds().containsAll(ids));
   }
 

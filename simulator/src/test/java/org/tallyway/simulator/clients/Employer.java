@@ -42,6 +42,7 @@ public final class Employer {
 
   private static final Duration PAUSE = Duration.ofMillis(500);
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration HEAD_START = Duration.ofMillis(30);
   private static final int STALE_COPIES = 3;
   private static final String ACCOUNT = "ACCOUNT7";
   private static final String UNKNOWN_BANK = "bank-nowhere";
@@ -60,7 +61,7 @@ public final class Employer {
     REJECTED_BY_RECEIPT,
     RETURNED,
     RETURNED_IN_PART,
-    /** It is cancelled before its first request leaves. Each run has one such wage. */
+    /** The cancellation has a head start, and only its word is heeded. Each run has one. */
     BARRED
   }
 
@@ -169,6 +170,7 @@ public final class Employer {
     }
     if (it.twist == Twist.BARRED && !it.replaced) {
       cancel(it);
+      loop.schedule(HEAD_START, () -> send(it));
     } else if (it.receipt == null || it.replaced || it.takesTwoCalls() || dice.oneIn(2)) {
       send(it);
     } else {
@@ -195,7 +197,9 @@ public final class Employer {
         Json.list("decisions", List.of(it.decision), DecisionJson::write),
         result -> {
           if (is(result, "status", "refused") && !result.has("receipt")) {
-            payAnew(it, "a refusal with no receipt");
+            if (it.twist != Twist.BARRED) {
+              payAnew(it, "a refusal with no receipt");
+            }
           } else {
             hear(it, result);
           }

@@ -96,6 +96,10 @@ final class Fetching {
     return new Fetched.Nothing();
   }
 
+  boolean hasAny() throws IOException {
+    return !begun.isEmpty() || !ready().isEmpty();
+  }
+
   boolean hasHandedOver(String messageId) throws IOException {
     return records.knows(messageId) && Folders.has(handedMarkOf(messageId));
   }

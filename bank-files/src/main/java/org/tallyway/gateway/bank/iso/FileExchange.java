@@ -266,17 +266,19 @@ public final class FileExchange {
   /** Gives the transport its next file. */
   Fetched fetch(BooleanSupplier inTime) {
     try {
-      Optional<String> why = isUsable() ? obstacleToFetching() : obstacle;
+      if (!isUsable()) {
+        return new Fetched.Unavailable(obstacle.orElseThrow());
+      } else if (shortages.areNoted()) {
+        return fetching.hasAny()
+            ? new Fetched.Unavailable(
+                "The bank is paused while there is a note in its unfunded folder.")
+            : new Fetched.Nothing();
+      }
+      Optional<String> why = uploads.obstacle();
       return why.isPresent() ? new Fetched.Unavailable(why.get()) : fetching.next(inTime);
     } catch (IOException | UncheckedIOException failure) {
       return new Fetched.Unavailable(share.troubleWith(failure));
     }
-  }
-
-  private Optional<String> obstacleToFetching() throws IOException {
-    return shortages.areNoted()
-        ? Optional.of("The bank is paused while there is a note in its unfunded folder.")
-        : uploads.obstacle();
   }
 
   /** The same, but what a cancellation has sent back to wait does not miss this transport. */

@@ -163,7 +163,8 @@ class FetchingTest {
 
     for (int seconds : new int[] {1, 60, 7200}) {
       site.roundAfter(seconds, running);
-      assertThat(running.fetch(() -> true)).isInstanceOf(Fetched.Unavailable.class);
+      assertThat(running.fetch(() -> true))
+          .isInstanceOf(plainOutbox ? Fetched.Nothing.class : Fetched.Unavailable.class);
       assertThat(site.list("outbox")).isEmpty();
     }
     Files.delete(note);

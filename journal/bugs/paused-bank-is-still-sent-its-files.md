@@ -9,3 +9,5 @@
 **Fix.** So does a fetch, and so does the joining of files for a plain `outbox`. Meanwhile a gateway goes on noting the waiting transfers as seen in time, or a long pause would make them stale.
 
 **Test.** `FetchingTest.aPausedBankGetsNoFileAndItsTransfersOutlastALongPause`.
+
+At first every fetch beside a paused bank exited 3, which `PayrollTest` caught. It now exits 0, as before, if no file waits.

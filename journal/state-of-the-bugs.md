@@ -9,7 +9,7 @@ Earlier releases' bugs, failed seeds and leads are [kept apart](bugs-of-0.4.0-an
 | --- | --- | --- |
 | 1.1 A crowded bucket hides a decision | [Fixed](vouching-for-what-can-be-verified.md) | One crowd can take each later bond, which needs a rule of the board. One colluding watch can pass a voided claim for all. |
 | 1.2 One call, or many connections, halt a group | Fixed | A throw in background work can still end it in silence. |
-| 1.3 Old disks pay twice | Fixed for [a shard](grants-outlast-a-site.md), and for [a lane of five](asking-the-ledger-after-a-short-round.md) | Each entry says what remains. In a lane, a follower that stalls over a pressed seal can still [lose its doubt](../docs/known-issues.md): `OldDiskCheck` should take the lowest doubt of its peers, or keep the slot in the replicated state. |
+| 1.3 Old disks pay twice | **Still open: see below.** Fixed in part for [a shard](grants-outlast-a-site.md), and for [a lane of five](asking-the-ledger-after-a-short-round.md) | Each entry says what remains. In a lane, a follower that stalls over a pressed seal can still [lose its doubt](../docs/known-issues.md): `OldDiskCheck` should take the lowest doubt of its peers, or keep the slot in the replicated state. |
 | 1.4 A loss takes bond after bond | Fixed, in [the log](lost-objects.md) and [the watch](silence-is-no-loss.md) | A backup from before a write-off cannot catch up. K31 is fixed in part: `LastToAnswer` takes a board that is silent for 1 s for stopped, so an election lets the last replica leave. It should go by refused connections. |
 | 1.5 Keys, tokens and logs | Fixed | K46 was not tried. The account key still signs pinnings. |
 | 2.1 Stops | [Fixed](one-gate-for-stops.md) | A stop's search takes about 5 s for 100,000 unfinished payouts, and a file that is fetched meanwhile can carry the wage. |
@@ -23,6 +23,9 @@ Earlier releases' bugs, failed seeds and leads are [kept apart](bugs-of-0.4.0-an
 | 3.1 Joint statements | [Fixed](one-verdict-for-a-link.md) | K67 was not tried. |
 | 4.1 Resuming | Fixed | |
 | 3.2 to 3.5, 4.2 to 4.6, and parts 5 to 7 | Not begun | Most have no marked test in this repository yet. |
+
+**`shard-and-witnesses-put-back-pay-twice` (K1) paid twice again at 401d0388,** with eight clusters on the machine. It had passed once, just before its fix landed. It was not traced. By reading, the notes were over 250 ms late, and the other party's watch, which then stands in, was put back with the shard. If so, load alone reopens the bug.
+In that run 40 other scripts of parts 1 and 2 passed. It was cut off before the rest of row 2.4, and rows 2.5 to 2.8.
 
 Several fixes begin only after `upgrade finish`, as the [changelog](../CHANGELOG.md) says.
 

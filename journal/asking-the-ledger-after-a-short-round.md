@@ -41,4 +41,4 @@ The doubt is in memory. A replica that restarts takes it over from its peers' re
 
 ## What remains
 
-A receipt that has reached no bank is unknown to the ledger, and is still lost with two old disks. So is a cancelled one. [The limits](../docs/limits.md) have that, and the two ways in which the ledger is never asked.
+A receipt that has reached no bank is unknown to the ledger, and is still lost with two old disks. So is a cancelled one. [The limits](../docs/limits.md) have that. The two ways in which the ledger is never asked are [known issues](../docs/known-issues.md).

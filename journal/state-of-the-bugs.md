@@ -27,6 +27,8 @@ Earlier releases' bugs, failed seeds and leads are [kept apart](bugs-of-0.4.0-an
 **`shard-and-witnesses-put-back-pay-twice` (K1) paid twice again at 401d0388,** with eight clusters on the machine. It had passed once, just before its fix landed. It was not traced. By reading, the notes were over 250 ms late, and the other party's watch, which then stands in, was put back with the shard. If so, load alone reopens the bug.
 In that run 40 other scripts of parts 1 and 2 passed. It was cut off before the rest of row 2.4, and rows 2.5 to 2.8.
 
+What K1 and K20 leave had been written as two limits. They are open bugs, and stand in the known issues, with no marked test.
+
 Several fixes begin only after `upgrade finish`, as the [changelog](../CHANGELOG.md) says.
 
 ## New bugs in 0.5.0

@@ -10,10 +10,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from promisecheck.deployment import REPOSITORY
-from realday import around_faults, report
+from promisecheck.record import Json
+from realday import around_faults, notes, report, single_payouts
 from realday.load import take_part
 from realday.machine import Machine
-from realday.origin import Origin, fetch_files, meet, preload
+from realday.origin import Origin, clock_ahead_us, fetch_files, meet, preload, sampled
 from realday.plan import Plan
 
 STORE_SETTINGS = {
@@ -22,6 +23,13 @@ STORE_SETTINGS = {
     "AWS_REGION": "us-east-1",
     "AWS_EC2_METADATA_DISABLED": "true",
 }
+
+
+def _traced(machine: Machine) -> Json:
+    ahead, names = clock_ahead_us(machine.plan), machine.names_by_process()
+    found = notes.read(machine.trace_folder, sampled(machine.plan))
+    named = [(*note, names.get(process, "before its restart")) for *note, process in found]
+    return {"clock_ahead_us": ahead, "notes": named}
 
 
 def _live_the_day(machine: Machine) -> int:
@@ -35,7 +43,10 @@ def _live_the_day(machine: Machine) -> int:
         start = meet(plan, host, {})
         if host == plan.origin:
             print(f"Every node is ready. The day starts at {start}.", file=sys.stderr)
-        meet(plan, host, take_part(machine, start))
+        results = take_part(machine, start)
+        meet(plan, host, results)
+        if plan.trace:
+            meet(plan, host, results | _traced(machine))
         return start
     finally:
         try:
@@ -76,6 +87,10 @@ def main() -> int:
         return 0
     (directory / "results.json").write_text(json.dumps({"start": start, "hosts": origin.results}))
     (directory / "faults.txt").write_text("\n".join([*around_faults.lines(plan, origin.results, start), ""]))
+    if plan.trace:
+        ways, spans = single_payouts.Ways(origin.results, start), report.spans(plan)
+        (directory / "traces.txt").write_text("\n".join([*single_payouts.lines(ways, spans), ""]))
+        print(*single_payouts.table(ways, spans), sep="\n")
     print(*report.lines(plan, origin.results, start), sep="\n")
     return 1 if report.breaches(plan, origin.results) else 0
 

@@ -5,7 +5,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 from promisecheck.record import Json
-from realday import around_faults, usage
+from realday import around_faults, notes, usage
 from realday.faults import ASKED_AHEAD_S, follow_timetable, sleep_until
 from realday.machine import Machine
 
@@ -26,9 +26,10 @@ def _generators(machine: Machine, start: int) -> dict[str, str]:
     return {job: f"{commands[job]} --start-at={start} --json" for job in jobs}
 
 
-def _report_of(command: list[str]) -> Json:
+def _report_of(machine: Machine, words: str) -> Json:
     """A generator that finds a fault exits with 1, and still reports."""
-    output = subprocess.run(command, stdout=subprocess.PIPE, check=False).stdout
+    command = machine.command(words)
+    output = subprocess.run(command, stdout=subprocess.PIPE, check=False, env=machine.environment).stdout
     report: Json = json.loads(output or "{}")
     return report
 
@@ -46,12 +47,14 @@ def _calm_usage(machine: Machine, start: int) -> Json:
 def take_part(machine: Machine, start: int) -> Json:
     with ThreadPoolExecutor() as threads:
         generators = _generators(machine, start).items()
-        parts = {job: threads.submit(_report_of, machine.command(words)) for job, words in generators}
+        parts = {job: threads.submit(_report_of, machine, words) for job, words in generators}
         parts["usage"] = threads.submit(_calm_usage, machine, start)
         parts["seconds"] = threads.submit(around_faults.record, machine, start)
+        withheld = threads.submit(notes.record_withheld, start + machine.plan.seconds if machine.plan.trace else 0)
         leaders = follow_timetable(machine, start)
         return {name: part.result() for name, part in parts.items()} | {
             "leaders": leaders,
+            "withheld": withheld.result(),
             "ready_after_s": machine.ready_after_s,
             "free_gb": usage.free_gb(machine),
         }

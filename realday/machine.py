@@ -29,7 +29,12 @@ class Machine:
         self._tls = ssl.create_default_context(cadata=self.deployment.authorities)
         self._store: subprocess.Popen[bytes] | None = None
         self._memory = Path(tempfile.mkdtemp(prefix="tallyway-day-", dir="/dev/shm"))
-        self._environment = dict(os.environ)
+        self.trace_folder = self._memory / "trace"
+        self.environment = dict(os.environ)
+        if plan.trace:
+            self.trace_folder.mkdir()
+            options = os.environ.get("TALLYWAY_JAVA_OPTS", "")
+            self.environment["TALLYWAY_JAVA_OPTS"] = f"{options} -Dtallyway.trace={self.trace_folder}"
         self.ready_after_s: dict[str, dict[str, float]] = {}
         """For each kind of start, how long each node took."""
 
@@ -57,7 +62,7 @@ class Machine:
     def pretend_reboot(self) -> None:
         """Nodes that are launched from now on find another boot id, and no restart marks."""
         (self._memory / "boot_id").write_text(str(uuid.uuid4()))
-        self._environment["RUNTIME_DIRECTORY"] = tempfile.mkdtemp(dir=self._memory)
+        self.environment["RUNTIME_DIRECTORY"] = tempfile.mkdtemp(dir=self._memory)
 
     def start_nodes(self) -> None:
         for name in ("identity", "boot_id"):
@@ -69,7 +74,7 @@ class Machine:
                 (self.deployment.settings_dir(node) / "jvm.options").write_text(options + "\n")
         if self.nodes:
             up = self.command(f"up --no-index --host={self.host}")
-            subprocess.run(up, check=True, stdout=subprocess.DEVNULL)
+            subprocess.run(up, check=True, stdout=subprocess.DEVNULL, env=self.environment)
 
     def stop_nodes(self) -> None:
         if self.nodes:
@@ -99,6 +104,9 @@ class Machine:
     def lock_file(self, node: Node) -> Path:
         return self.deployment.party_dir(node) / "run" / f"{node.name}.pid"
 
+    def names_by_process(self) -> dict[str, str]:
+        return {self.lock_file(node).read_text().strip(): node.name for node in self.nodes}
+
     def send(self, nodes: list[Node], what: signal.Signals) -> None:
         for node in nodes:
             os.kill(int(self.lock_file(node).read_text()), what)
@@ -106,7 +114,7 @@ class Machine:
     def launch(self, node: Node) -> None:
         """As a service manager would: at once, and with no checks."""
         with (self.deployment.directory / "logs" / f"{node.name}.log").open("ab") as log:
-            subprocess.Popen(self.command(f"node {node.name}"), stdout=log, stderr=log, env=self._environment)
+            subprocess.Popen(self.command(f"node {node.name}"), stdout=log, stderr=log, env=self.environment)
 
     def log_leader(self) -> Node:
         while True:

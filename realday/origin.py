@@ -6,7 +6,8 @@ import subprocess
 import threading
 import time
 import urllib.request
-from http.client import HTTPResponse
+from contextlib import closing
+from http.client import HTTPConnection, HTTPResponse
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from shutil import copyfileobj
@@ -14,12 +15,14 @@ from urllib.error import HTTPError, URLError
 
 from promisecheck.deployment import Deployment
 from promisecheck.record import Json
+from realday.notes import key_of
 from realday.plan import NODE_ROLES, Plan
 
 PORT_AT = 37
 """From the plan's first port. No node has it."""
 GENERATORS_START_S = 25
 DEMANDS_SIGNED_PER_S = 2000
+CLOCK_READINGS = 25
 
 
 def preload(plan: Plan, tallyway: Path, directory: Path) -> None:
@@ -67,6 +70,7 @@ class Origin(ThreadingHTTPServer):
 
 class _Handler(BaseHTTPRequestHandler):
     server: Origin
+    disable_nagle_algorithm = True
 
     def do_POST(self) -> None:
         if not self.server.knows(self.client_address[0]):
@@ -77,6 +81,12 @@ class _Handler(BaseHTTPRequestHandler):
         self.end_headers()
         if self.path == "/files":
             subprocess.run(self.server.packing_for(body["host"]), stdout=self.connection.fileno(), check=True)
+        elif self.path == "/clock":
+            self.wfile.write(str(time.time_ns() // 1000).encode())
+        elif self.path == "/samples":
+            taken = (each.get("cash_outs", {}).get("samples", {}) for each in self.server.results.values())
+            keys = [key_of(sample) for kinds in taken for samples in kinds.values() for sample in samples]
+            self.wfile.write(json.dumps(keys).encode())
         else:
             self.server.results[body["host"]] = body
             self.server.all_here.wait()
@@ -114,3 +124,23 @@ def fetch_files(plan: Plan, host: str, directory: Path) -> None:
 def meet(plan: Plan, host: str, results: Json) -> int:
     """Waits for every machine. Gives the time at which a day would start if they are all ready."""
     return int(_call(plan, "/meeting", results | {"host": host}).read())
+
+
+def sampled(plan: Plan) -> set[int]:
+    """The payouts that the generators have picked to be followed."""
+    return set(json.load(_call(plan, "/samples", {})))
+
+
+def clock_ahead_us(plan: Plan) -> int:
+    """Of the origin's, by the quickest of some round trips."""
+
+    def reading() -> tuple[int, int]:
+        with closing(HTTPConnection(plan.origin, plan.port + PORT_AT)) as connection:
+            connection.connect()
+            asked = time.time_ns() // 1000
+            connection.request("POST", "/clock", b"{}")
+            theirs = int(connection.getresponse().read())
+            heard = time.time_ns() // 1000
+            return heard - asked, (asked + heard) // 2 - theirs
+
+    return min(reading() for _ in range(CLOCK_READINGS))[1]

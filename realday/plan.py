@@ -35,6 +35,12 @@ class Plan:
     It is off because a deployment declares none unless its operator does, and here they and each boot id are
     made up. Turn it on to time a deployment that declares them. See journal/the-same-machine.md.
     """
+    trace: bool = False
+    """Whether single cash-outs are followed across the machines, which shows where each stall was spent.
+
+    It is off because the nodes' notes take memory, about 200 bytes a payout in all. Turn it on to account for
+    a wait. See journal/tracing-single-payouts.md.
+    """
     jvm_options: dict[str, str] = field(default_factory=dict)
     """By role, in place of what `init sandbox` writes."""
 

@@ -30,12 +30,17 @@ def percentile_ms(reports: list[Json], start: int, seconds: Container[int], shar
     return next((ms for ms, total in totals if total >= share * counts.total()), 0)
 
 
-def _cash_outs(plan: Plan, reports: list[Json], start: int) -> Iterator[str]:
+def spans(plan: Plan) -> list[tuple[str, set[int]]]:
+    """The seconds of the calm, and then of each fault."""
     length = min(AFTER_S, plan.fault_gap_s - BEFORE_S)
-    spans = [(fault, set(range(at - BEFORE_S, at + length))) for at, fault in plan.timetable()]
-    calm = set(range(plan.seconds + AFTER_S)).difference(*(seconds for _, seconds in spans))
+    faults = [(fault, set(range(at - BEFORE_S, at + length))) for at, fault in plan.timetable()]
+    calm = set(range(plan.seconds + AFTER_S)).difference(*(seconds for _, seconds in faults))
+    return [("outside faults", calm), *faults]
+
+
+def _cash_outs(plan: Plan, reports: list[Json], start: int) -> Iterator[str]:
     yield f"{'cash-outs':<18}{'stall, s':>10}{'p50, ms':>10}{'p99, ms':>10}{'refused':>10}"
-    for name, seconds in [("outside faults", calm), *spans]:
+    for name, seconds in spans(plan):
         stall = max(_within(reports, "max_ms_by_second", start, seconds), default=0) / 1000
         p50, p99 = (percentile_ms(reports, start, seconds, share) for share in (0.5, 0.99))
         refused = sum(_within(reports, "refused_by_second", start, seconds))

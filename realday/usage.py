@@ -33,11 +33,13 @@ def _totals() -> dict[str, float]:
     user, nice, system, idle, io_wait, hard, soft, stolen = ticks
     links = [line.split() for line in (PROC / "net/dev").read_text().splitlines()[2:]]
     disks = [line.split() for line in (PROC / "diskstats").read_text().splitlines()]
+    tcp = dict(zip(*(line.split() for line in (PROC / "net/snmp").read_text().splitlines() if line.startswith("Tcp:")), strict=True))
     return {
         "user": user + nice,
         "kernel": system + hard + soft,
         "io_wait": io_wait,
         "stolen": stolen,
+        "resent_segments": int(tcp["RetransSegs"]),
         "idle": idle,
         # A packet or block may pass several devices, so the busiest one stands for all.
         "sent": max((int(link[9]) for link in links if link[0] != "lo:"), default=0),

@@ -40,7 +40,7 @@ final class UnsentGrants {
         .toList();
   }
 
-  private static List<SlotId> granted(byte[] bundles, Iterator<SlotState> states) {
+  static List<SlotId> granted(byte[] bundles, Iterator<SlotState> states) {
     List<SlotId> slots = new ArrayList<>();
     for (Bundle bundle : LedgerWire.BUNDLES.decode(bundles)) {
       for (Presentation presented : bundle.presentations()) {

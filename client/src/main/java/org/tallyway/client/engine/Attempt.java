@@ -47,7 +47,10 @@ final class Attempt<T, R> {
 
   void send(Server server, boolean fromBacklog) {
     var values = new ArrayList<T>(items.size());
-    items.forEach(item -> values.add(requireNonNull(item).value));
+    for (Delivery.Item<T, R> item : items) {
+      values.add(requireNonNull(item).value);
+      item.delivery.left(item);
+    }
     var reading = new Reading(server);
     Request request;
     try {

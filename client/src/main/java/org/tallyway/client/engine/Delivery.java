@@ -280,6 +280,10 @@ final class Delivery<T, R> {
     return true;
   }
 
+  void left(Item<T, R> item) {
+    progress.left(item.index);
+  }
+
   void taken() {
     progress.taken();
   }

@@ -21,6 +21,9 @@ public interface Progress<R> {
    */
   default void delayed(int index, String reason, boolean mayHaveHappened) {}
 
+  /** A request with the item is leaving its queue. */
+  default void left(int index) {}
+
   /** Whether an item that met this delay is worth another attempt. If not, it ends as it stands. */
   default boolean keepsTrying(int index, String reason) {
     return true;

@@ -24,6 +24,7 @@ import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.receipt.PublicPart;
 import org.tallyway.runtime.Halt;
 import org.tallyway.runtime.flow.Countdown;
+import org.tallyway.runtime.metrics.PayoutTrace;
 import org.tallyway.runtime.metrics.SlowSteps;
 import org.tallyway.spend.AttemptNumber;
 import org.tallyway.spend.OpenClaim;
@@ -80,6 +81,7 @@ final class Payer {
    * @param sound one that was, in this turn
    */
   boolean begin(Payment payment, @Nullable Payment sound) {
+    PayoutTrace.passed(PayoutTrace.Point.AT_GATEWAY, payment.slot);
     ClaimConditions.Verdict verdict =
         sound == null
             ? claimConditions.judge(payment)
@@ -188,8 +190,10 @@ final class Payer {
 
   private void claimed(Payment payment, BankDesk bank, Attempt attempt, SlotState reply) {
     if (PayerRule.afterClaim(reply) == Step.SEND) {
+      PayoutTrace.passed(PayoutTrace.Point.GRANTED, payment.slot);
       handOver(payment, bank, attempt);
     } else {
+      PayoutTrace.passed(PayoutTrace.Point.NOT_GRANTED, payment.slot);
       endSending(payment, attempt);
       payment.unbook();
       payment.stepAside();
@@ -217,6 +221,7 @@ final class Payer {
         payment.priority,
         payment.waitsBriefly(),
         booked -> {
+          PayoutTrace.passed(PayoutTrace.Point.GOT_ROOM, payment.slot);
           world.stepEnded(SlowSteps.Stage.BANK_QUEUE, payment.decision().bank(), queuedAt);
           payment.bookedAt = booked ? bank : null;
           if (unansweredClaims != failuresBefore) {
@@ -242,6 +247,7 @@ final class Payer {
         presentedAt,
         answer -> {
           wait.end();
+          PayoutTrace.passed(PayoutTrace.Point.BANK_ANSWERED, payment.slot);
           world.stepEnded(SlowSteps.Stage.AT_BANK, payment.decision().bank(), presentedAt.nanos());
           sent(payment, bank, attempt, answer);
         });
@@ -481,11 +487,13 @@ final class Payer {
         && !bank.isDue(attempt, payment.payable)) {
       payment.finishUnsettled(false);
     } else if (!rivalWaits.beforeAsking(payment, rival, bank)) {
+      PayoutTrace.passed(PayoutTrace.Point.BANK_ASKED, payment.slot);
       bank.enquireAbout(
           rival,
           payment.reference,
           RivalWaits.isTimeToFence(rival, bank),
           answer -> {
+            PayoutTrace.passed(PayoutTrace.Point.BANK_TOLD, payment.slot);
             world.stepEnded(SlowSteps.Stage.ENQUIRING, rival.bank(), askedAt);
             heardOfRival(payment, rival, bank, answer);
           });
@@ -550,10 +558,12 @@ final class Payer {
             payment.forLog,
             shared -> {
               if (shared) {
+                PayoutTrace.passed(PayoutTrace.Point.RESENT, payment.slot);
                 bank.resend(
                     resends,
                     payment.transfer(attempt, bank),
                     answer -> {
+                      PayoutTrace.passed(PayoutTrace.Point.BANK_ANSWERED, payment.slot);
                       if (!rivalWaits.afterResending(payment, held, bank, answer)) {
                         conclude(payment, attempt.number(), answer);
                       }

@@ -8,6 +8,7 @@ import org.tallyway.gateway.bank.ClockReading;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.PerShard;
 import org.tallyway.runtime.flow.Conveyor;
+import org.tallyway.runtime.metrics.PayoutTrace;
 import org.tallyway.runtime.metrics.SlowSteps;
 import org.tallyway.spend.Presentation;
 import org.tallyway.spend.SlotState;
@@ -73,6 +74,9 @@ final class ShardQueues {
 
   private void send(int shard, Priority priority, List<ClaimRun.Entry> entries, Runnable returned) {
     last = null;
+    for (ClaimRun.Entry entry : entries) {
+      PayoutTrace.passed(PayoutTrace.Point.CLAIM_SENT, entry.payment().slot);
+    }
     ClockReading leftAt = ClockReading.on(world.loop());
     world
         .ledger()

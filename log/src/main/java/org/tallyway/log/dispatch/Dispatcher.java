@@ -37,6 +37,7 @@ import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.metrics.PayoutTrace;
 import org.tallyway.runtime.metrics.SlowSteps;
 
 /**
@@ -226,6 +227,7 @@ final class Dispatcher {
   }
 
   private void close(OpenPayout row) {
+    PayoutTrace.passed(PayoutTrace.Point.CLOSED, lane, row.slot);
     table.remove(row.slot);
     release(row);
     row.sayEnded();
@@ -334,6 +336,7 @@ final class Dispatcher {
         int position = (int) (row.slot - sent.firstSlot);
         positions.set(position);
         sent.rows[position] = row;
+        PayoutTrace.passed(PayoutTrace.Point.DISPATCHED, lane, row.slot);
         leftNanos = Math.min(leftNanos, row.deadline - sent.at);
         if (row.tries++ == 0) {
           row.sayOnItsWay();
@@ -475,6 +478,7 @@ final class Dispatcher {
   }
 
   private void tried(OpenPayout row, Delivered heard, long pauseMillis) {
+    PayoutTrace.passed(PayoutTrace.Point.TRY_ENDED, lane, row.slot);
     row.tried(heard);
     NextStep step = NextStep.afterTry(row.asCase(), heard, pauseMillis);
     if (step.action() != NextStep.Action.END) {
@@ -501,6 +505,7 @@ final class Dispatcher {
           some.stream().map(row -> new SlotId(lane, row.slot)).toList(),
           reports -> {
             for (int i = 0; i < some.size(); i++) {
+              PayoutTrace.passed(PayoutTrace.Point.LEDGER_ASKED, lane, some.get(i).slot);
               heard.accept(some.get(i), reports.get(i));
             }
             wantTurn();

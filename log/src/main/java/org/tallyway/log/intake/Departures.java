@@ -17,6 +17,7 @@ import org.tallyway.log.dispatch.Waiter;
 import org.tallyway.log.link.Delivered;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.metrics.PayoutTrace;
 import org.tallyway.runtime.metrics.SlowSteps;
 
 /**
@@ -32,6 +33,7 @@ final class Departures {
     int rows;
   }
 
+  private final int lane;
   private final Loop replicaLoop;
   private final Loop dispatchLoop;
   private final OpenPayouts open;
@@ -41,12 +43,14 @@ final class Departures {
   private final Map<Priority, Gathering> gathering = new EnumMap<>(Priority.class);
 
   Departures(
+      int lane,
       Loop replicaLoop,
       Loop dispatchLoop,
       OpenPayouts open,
       FileRoom fileRoom,
       RoundTimes times,
       SlowSteps slow) {
+    this.lane = lane;
     this.replicaLoop = replicaLoop;
     this.dispatchLoop = dispatchLoop;
     this.open = open;
@@ -80,6 +84,9 @@ final class Departures {
       Waiting round = signing.get();
       payables.addAll(round.payables());
       together.add(round);
+      if (PayoutTrace.isOn()) {
+        trace(round);
+      }
       oldest = round.began() - oldest < 0 ? round.began() : oldest;
       round.start(dispatchLoop);
     }
@@ -90,6 +97,14 @@ final class Departures {
         together.holds.set(i, !payables.get(i).decision().kind().paysWorker());
       }
       open.add(payables, priority, oldest, together);
+    }
+  }
+
+  private void trace(Waiting round) {
+    long ago = dispatchLoop.nanoTime() - round.began();
+    for (Payable payable : round.payables()) {
+      PayoutTrace.passed(PayoutTrace.Point.AT_DOOR, lane, payable.slot(), ago);
+      PayoutTrace.passed(PayoutTrace.Point.LOGGED, lane, payable.slot());
     }
   }
 

@@ -88,7 +88,8 @@ public final class Front {
                 times,
                 world.rules().clock(),
                 replicaLoop),
-            new Departures(replicaLoop, world.dispatchLoop(), open, fileRoom, times, slow),
+            new Departures(
+                lane.number(), replicaLoop, world.dispatchLoop(), open, fileRoom, times, slow),
             new Repeats(
                 lane,
                 world,

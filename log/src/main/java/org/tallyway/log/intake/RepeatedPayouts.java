@@ -36,6 +36,7 @@ import org.tallyway.replication.Outcome;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Conveyor;
 import org.tallyway.runtime.flow.Pace;
+import org.tallyway.runtime.metrics.PayoutTrace;
 import org.tallyway.runtime.metrics.SlowSteps;
 
 /**
@@ -121,6 +122,10 @@ final class RepeatedPayouts {
 
   /** Any thread. */
   void answer(Repeats.Lot lot) {
+    long ago = world.loop().nanoTime() - lot.began();
+    for (Repeats.Row row : lot.rows()) {
+      PayoutTrace.passed(PayoutTrace.Point.REPEAT_AT_DOOR, lane.number(), row.at().slot(), ago);
+    }
     world.loop().execute(() -> add(new Asking(lot, false)));
   }
 
@@ -311,6 +316,7 @@ final class RepeatedPayouts {
     List<Heard> going = new ArrayList<>();
     List<Heard> followers = new ArrayList<>();
     for (Known known : rows) {
+      PayoutTrace.passed(PayoutTrace.Point.REPEAT_FOUND, lane.number(), known.row().at().slot());
       var now = (PayoutResult.Logged) heard.next().asResult();
       if (known.elsewhere() && now.outcome() == PaymentOutcome.NOT_SENT) {
         // It would read as waiting in this batch, and be paid whatever becomes of that.

@@ -29,6 +29,7 @@ import org.tallyway.protocol.decision.Kind;
  * @param refusedBySecond how many payments were refused, up to the last second that had any
  * @param countsByAddedMs for each added wait, rounded up, how many that were due in each second had
  *     it
+ * @param samples some single payouts, while payouts are traced
  */
 public record BenchReport(
     @JsonProperty("payments_per_s") double paymentsPerS,
@@ -56,7 +57,8 @@ public record BenchReport(
     List<Double> maxMsBySecond,
     List<Double> quickMaxMsBySecond,
     List<Long> refusedBySecond,
-    Map<Long, List<Long>> countsByAddedMs) {
+    Map<Long, List<Long>> countsByAddedMs,
+    Samples.Taken samples) {
 
   private static final long PROMPT_MICROS = 250_000;
 
@@ -105,7 +107,8 @@ public record BenchReport(
         timings.worstPayBySecond().mapToObj(micros -> micros / 1e3).toList(),
         timings.worstQuickPayBySecond().mapToObj(micros -> micros / 1e3).toList(),
         timings.refusedBySecond().boxed().toList(),
-        timings.addedBySecond().byMillis());
+        timings.addedBySecond().byMillis(),
+        timings.samples().taken());
   }
 
   /** The report for a person. */

@@ -6,9 +6,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.tallyway.client.engine.Sender;
+import org.tallyway.client.log.DecisionResult;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.metrics.PayoutTrace;
 
 /**
  * Sends one loop's share of a run. At a fixed rate each request has a time when it is due, and its
@@ -104,6 +107,9 @@ final class Driver {
           dueNanos - plan.warmup().toNanos(),
           now - dueNanos,
           bankTime.apply(payment.decision).toNanos());
+      if (PayoutTrace.isOn() && plan.batch() == 1 && payment.decision.kind() == Kind.PAY) {
+        sample(payment, now - dueNanos);
+      }
       if (payment.refusal != null) {
         timings.refused(dueNanos - plan.warmup().toNanos());
       }
@@ -119,6 +125,20 @@ final class Driver {
     }
     if (--paymentsOut == 0) {
       wakeIn(Duration.ZERO);
+    }
+  }
+
+  private void sample(Payment payment, long waitNanos) {
+    if (payment.issued instanceof DecisionResult.Issued issued) {
+      payment.step("answered");
+      long due = payment.steps.getLast().utcMicros() - waitNanos / 1000;
+      payment.steps.addFirst(new Samples.Step(due, "due"));
+      long bankMicros = bankTime.apply(payment.decision).toNanos() / 1000;
+      timings
+          .samples()
+          .note(
+              payment.number,
+              new Samples.Sample(issued.lane(), issued.slot(), bankMicros, payment.steps));
     }
   }
 

@@ -1,10 +1,13 @@
 package org.tallyway.sandbox.bench;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.json.Codes;
+import org.tallyway.runtime.metrics.PayoutTrace;
 
 /** One payment on its way. Its driver fills it in, and then hands it to the audit. */
 final class Payment {
@@ -24,9 +27,18 @@ final class Payment {
   /** An answer that no correct cluster gives. */
   @Nullable String fault;
 
+  /** What the engine did and heard, while payouts are traced. */
+  final List<Samples.Step> steps = PayoutTrace.isOn() ? new ArrayList<>(4) : List.of();
+
   Payment(long number, Decision decision) {
     this.number = number;
     this.decision = decision;
+  }
+
+  void step(String what) {
+    if (PayoutTrace.isOn()) {
+      steps.add(new Samples.Step(PayoutTrace.utcMicros(), what));
+    }
   }
 
   void refuse(String reason) {

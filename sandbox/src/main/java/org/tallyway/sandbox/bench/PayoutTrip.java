@@ -42,6 +42,7 @@ final class PayoutTrip implements Progress<PayoutResult> {
   void start() {
     List<Decision> decisions =
         payments.stream().map(payment -> Objects.requireNonNull(payment).decision).toList();
+    payments.forEach(payment -> Objects.requireNonNull(payment).step("queued"));
     driver.sender().payOut(decisions, Priority.ofList(decisions.size()), driver.patience(), this);
     if (busy == 0) {
       requestDone.run();
@@ -55,6 +56,7 @@ final class PayoutTrip implements Progress<PayoutResult> {
         outcome instanceof Outcome.Answered<PayoutResult>(PayoutResult result)
             && note(payment, result);
     if (unfinished && driver.hasPatienceFor(dueNanos)) {
+      payment.step("told pending");
       pending.add(payment);
     } else {
       driver.finished(payment, dueNanos);
@@ -87,8 +89,14 @@ final class PayoutTrip implements Progress<PayoutResult> {
   }
 
   @Override
+  public void left(int index) {
+    Objects.requireNonNull(payments.get(index)).step("sent");
+  }
+
+  @Override
   public void delayed(int index, String reason, boolean mayHaveHappened) {
     Payment payment = Objects.requireNonNull(payments.get(index));
+    payment.step("told " + reason);
     if (mayHaveHappened) {
       payment.doubted = true;
     } else {

@@ -20,6 +20,7 @@ final class Timings {
   private final BySecond worstQuickPayBySecond = new BySecond(Math::max);
   private final BySecond refusedBySecond = new BySecond(Long::sum);
   private final WaitCounts addedBySecond = new WaitCounts();
+  private final Samples samples = new Samples();
   private long accepted;
   private long shed;
   private long lastPayNanos;
@@ -75,6 +76,7 @@ final class Timings {
     worstQuickPayBySecond.add(other.worstQuickPayBySecond);
     refusedBySecond.add(other.refusedBySecond);
     addedBySecond.add(other.addedBySecond);
+    samples.add(other.samples);
     shed += other.shed;
     accepted += other.accepted;
     lastPayNanos = Math.max(lastPayNanos, other.lastPayNanos);
@@ -101,6 +103,10 @@ final class Timings {
   /** The same, of those that their banks had for 3 s at most. */
   LongStream worstQuickPayBySecond() {
     return worstQuickPayBySecond.stream();
+  }
+
+  Samples samples() {
+    return samples;
   }
 
   WaitCounts addedBySecond() {

@@ -44,7 +44,8 @@ final class LibraryPayer implements Payer {
   private void heard(List<Decision> sent, Priority priority, List<Outcome<PayoutResult>> outcomes) {
     List<Decision> again = new ArrayList<>();
     for (int i = 0; i < sent.size(); i++) {
-      if (outcomes.get(i) instanceof Outcome.Answered<PayoutResult>(PayoutResult.Logged logged)) {
+      if (outcomes.get(i) instanceof Outcome.Answered<PayoutResult>(PayoutResult.Logged logged)
+          && !(logged.isPending() && payouts.areFollowed())) {
         payouts.answered(sent.get(i).id(), logged.isExecuted());
       } else if (!(outcomes.get(i) instanceof Outcome.NotSent<PayoutResult>
           && payouts.withdrawIfJustOffered(sent.get(i).id()))) {

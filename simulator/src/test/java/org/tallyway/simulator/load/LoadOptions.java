@@ -30,6 +30,9 @@ public final class LoadOptions {
   @Option(names = "--watches", description = "1 to 3, in one site each. By default, 2.")
   int watches = Deployment.USUAL_WATCHES;
 
+  @Option(names = "--bank", description = "One of ${COMPLETION-CANDIDATES}.")
+  BankKind bank = BankKind.STEADY;
+
   @Option(names = "--fault", description = "One of ${COMPLETION-CANDIDATES}.")
   Upset upset = Upset.NONE;
 
@@ -47,7 +50,8 @@ public final class LoadOptions {
             upset,
             Duration.ofSeconds(seconds),
             apart,
-            watches);
+            watches,
+            bank);
     LoadRun.Ended ended = LoadRun.run(seed, trial, trace);
     ended
         .report()

@@ -15,6 +15,7 @@ import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.config.Trust;
 import org.tallyway.runtime.http.Request;
+import org.tallyway.sandbox.bank.Delays;
 import org.tallyway.simulator.Dice;
 import org.tallyway.simulator.Journal;
 import org.tallyway.simulator.Promise;
@@ -32,7 +33,7 @@ public final class LoadRun {
   static final String CASH_OUTS_HOST = "engine";
   static final String FILE_HOST = "payday";
 
-  /** How long the bank takes over each transfer. */
+  /** How long the bank takes over a typical transfer. */
   static final Duration BANK_TIME = Duration.ofSeconds(1);
 
   /** Until then there is no load. */
@@ -94,8 +95,8 @@ public final class LoadRun {
             trace,
             (clock, journal) -> {
               var dice = new Dice(new SplittableRandom(seed));
-              var machines = new Machines();
-              var payouts = new Payouts(clock, journal);
+              var machines = new Machines(trial.bank());
+              var payouts = new Payouts(clock, journal, trial.bank());
               try (var cluster =
                   new Cluster(
                       clock, oneLane(dice, trial.watches()), dice.split(), machines, payouts)) {
@@ -161,9 +162,10 @@ public final class LoadRun {
   }
 
   private void slowTheBank() {
+    Delays delays = trial.bank().delays;
     String order =
-        "{\"bank\": \"%s\", \"mode\": \"up\", \"median_ms\": %d}"
-            .formatted(Deployment.USUAL_BANK, BANK_TIME.toMillis());
+        "{\"bank\": \"%s\", \"mode\": \"up\", \"median_ms\": %d, \"p98_ms\": %d}"
+            .formatted(Deployment.USUAL_BANK, delays.medianMs(), delays.p98Ms());
     clock.await(
         cluster
             .http("tester", cluster.newLoop())

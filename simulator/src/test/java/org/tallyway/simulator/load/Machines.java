@@ -1,5 +1,6 @@
 package org.tallyway.simulator.load;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +13,10 @@ import org.tallyway.gateway.bank.Capacity;
 import org.tallyway.gateway.bank.HttpBank;
 import org.tallyway.gateway.bank.Refusals;
 import org.tallyway.gateway.bank.RequestPacer;
+import org.tallyway.gateway.bank.keyed.HttpProvider;
+import org.tallyway.gateway.bank.keyed.KeyedBank;
+import org.tallyway.gateway.bank.keyed.Provider;
+import org.tallyway.gateway.bank.keyed.Standing;
 import org.tallyway.protocol.crypto.KnownSignatures;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.runtime.Loop;
@@ -33,6 +38,7 @@ final class Machines implements Taps {
   private static final Set<Role> PAYING = Set.of(Role.LOG, Role.LEDGER, Role.GATEWAY);
   private static final Capacity AT_BANK = new Capacity(4096, Capacity.LONGEST_LIST);
 
+  private final BankKind bankKind;
   private double ledgerSlowness = 1;
   private final Meter meter = new Meter();
   private final List<Computer> computers = new ArrayList<>();
@@ -47,6 +53,10 @@ final class Machines implements Taps {
 
   @SuppressWarnings("NullAway.Init")
   private Sites sites;
+
+  Machines(BankKind bankKind) {
+    this.bankKind = bankKind;
+  }
 
   /** Call it before any node starts. */
   void serve(Cluster served, Sites placed) {
@@ -137,6 +147,20 @@ final class Machines implements Taps {
 
   @Override
   public Bank bank(GatewayParts gateway, String name, Bank usual) {
+    if (bankKind == BankKind.REAL_DAY) {
+      var terms = new Provider.Terms("sandbox keys", Kind.ALL, Duration.ofDays(1));
+      return new KeyedBank(
+          gateway.loop(),
+          new HttpProvider(
+              gateway.http(), cluster.deployment().bankUrl(), name, () -> "", terms, true),
+          new Standing(
+              name,
+              BankNews.UNHEARD,
+              () -> Double.POSITIVE_INFINITY,
+              gateway.board()::utcMillis,
+              gateway.loop().nanoTime()),
+          AT_BANK.requests());
+    }
     return new HttpBank(
         gateway.http(),
         new HttpBank.Terms(

@@ -26,10 +26,12 @@ final class Payouts implements Onlooker {
   static final class Times {
     final boolean cashOut;
     final long offered;
+    final long bankNanos;
     long executed = NOT_YET;
     long answered = NOT_YET;
 
-    private Times(boolean cashOut, long offered) {
+    private Times(boolean cashOut, long offered, long bankNanos) {
+      this.bankNanos = bankNanos;
       this.cashOut = cashOut;
       this.offered = offered;
     }
@@ -42,18 +44,20 @@ final class Payouts implements Onlooker {
 
   private final SimulatedClock clock;
   private final Journal journal;
+  private final BankKind bank;
   private final Map<String, Times> byId = new LinkedHashMap<>();
   private int open;
   private int offers;
 
-  Payouts(SimulatedClock clock, Journal journal) {
+  Payouts(SimulatedClock clock, Journal journal, BankKind bank) {
+    this.bank = bank;
     this.clock = clock;
     this.journal = journal;
   }
 
   Decision offer(boolean cashOut, int worker) {
     String id = (cashOut ? "cash-" : "file-") + offers++;
-    byId.put(id, new Times(cashOut, clock.nanoTime()));
+    byId.put(id, new Times(cashOut, clock.nanoTime(), bank.delays.of(id).toNanos()));
     open++;
     return new Decision(
         id,
@@ -76,6 +80,11 @@ final class Payouts implements Onlooker {
       open--;
     }
     return refused;
+  }
+
+  /** Whether an engine asks again about a payout that is pending. */
+  boolean areFollowed() {
+    return bank == BankKind.REAL_DAY;
   }
 
   void answered(String id, boolean executed) {

@@ -190,7 +190,7 @@ public final class Report {
   }
 
   private long stallNanos(Times times) {
-    return Math.min(times.ended(), endedAt) - times.offered - LoadRun.BANK_TIME.toNanos();
+    return Math.min(times.ended(), endedAt) - times.offered - times.bankNanos;
   }
 
   /** A line for each half second in which a cash-out was offered that was not prompt. */

@@ -19,7 +19,8 @@ public record Trial(
     Upset upset,
     Duration loadAfter,
     boolean sitesApart,
-    int watches) {
+    int watches,
+    BankKind bank) {
 
   public enum Sender {
     LIBRARY,
@@ -39,17 +40,34 @@ public record Trial(
         upset,
         loadAfter,
         false,
-        Deployment.USUAL_WATCHES);
+        Deployment.USUAL_WATCHES,
+        BankKind.STEADY);
   }
 
   public Trial besideFile(double perSecond) {
     return new Trial(
-        cashOutsPerSecond, perSecond, sender, mostWaiting, upset, loadAfter, sitesApart, watches);
+        cashOutsPerSecond,
+        perSecond,
+        sender,
+        mostWaiting,
+        upset,
+        loadAfter,
+        sitesApart,
+        watches,
+        bank);
   }
 
   public Trial acrossSites() {
     return new Trial(
-        cashOutsPerSecond, filePerSecond, sender, mostWaiting, upset, loadAfter, true, watches);
+        cashOutsPerSecond,
+        filePerSecond,
+        sender,
+        mostWaiting,
+        upset,
+        loadAfter,
+        true,
+        watches,
+        bank);
   }
 
   public Trial withAWatchInEachSite() {
@@ -61,7 +79,21 @@ public record Trial(
         upset,
         loadAfter,
         sitesApart,
-        Sites.COUNT);
+        Sites.COUNT,
+        bank);
+  }
+
+  public Trial at(BankKind other) {
+    return new Trial(
+        cashOutsPerSecond,
+        filePerSecond,
+        sender,
+        mostWaiting,
+        upset,
+        loadAfter,
+        sitesApart,
+        watches,
+        other);
   }
 
   public Trial withPlainEngine() {
@@ -77,6 +109,7 @@ public record Trial(
         upset,
         loadAfter,
         sitesApart,
-        watches);
+        watches,
+        bank);
   }
 }

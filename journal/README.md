@@ -247,6 +247,7 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [separate-machines](separate-machines.md) | Faults, power loss and scale-out on separate machines: every run, and the goals missed. |
 | [real-day](real-day.md) | The whole day at once, and the questions that only more machines answer. |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, by phase and machine, against the limit. |
+| [tracing-single-payouts](tracing-single-payouts.md) | Where single cash-outs wait, in the calm and in each fault. |
 | [figures-of-earlier-builds](figures-of-earlier-builds.md) | Timings that the manual once gave. |
 | [one-machine-at-0.5.0](one-machine-at-0.5.0.md) | Each goal for cost and stalls, against release 0.4.0, the first baseline and its floor. |
 | [catching-up](catching-up.md) | Copies share a result, followers wait for a busy leader, and nodes warm up over sockets. |

@@ -50,7 +50,9 @@ def take_part(machine: Machine, start: int) -> Json:
         parts = {job: threads.submit(_report_of, machine, words) for job, words in generators}
         parts["usage"] = threads.submit(_calm_usage, machine, start)
         parts["seconds"] = threads.submit(around_faults.record, machine, start)
-        withheld = threads.submit(notes.record_withheld, start + machine.plan.seconds if machine.plan.trace else 0)
+        withheld = threads.submit(
+            notes.record_withheld, start + machine.plan.seconds if machine.plan.trace else 0
+        )
         leaders = follow_timetable(machine, start)
         return {name: part.result() for name, part in parts.items()} | {
             "leaders": leaders,

@@ -65,7 +65,7 @@ class Ways:
     def _withheld_ms(self, host: str, begin: int, end: int) -> float:
         each = self._results[host]
         spans = ((at - each["clock_ahead_us"], ms) for at, ms in each["withheld"])
-        return sum(max(0, min(end, at) - max(begin, at - 1000 * ms)) for at, ms in spans) / 1000
+        return float(sum(max(0, min(end, at) - max(begin, at - 1000 * ms)) for at, ms in spans)) / 1000
 
     def _way(self, sample: Json, engine: str) -> Way:
         ahead = self._results[engine]["clock_ahead_us"]
@@ -100,7 +100,9 @@ def table(ways: Ways, spans: list[tuple[str, set[int]]]) -> Iterator[str]:
             sums["in all"] += part.ms
             sums["a core withheld"] += part.withheld_ms
         means[name] = Counter({what: round(ms / len(some)) for what, ms in sums.items()})
-    steps = dict.fromkeys(part.what for some in columns.values() for way in reversed(some) for part in way.parts)
+    steps = dict.fromkeys(
+        part.what for some in columns.values() for way in reversed(some) for part in way.parts
+    )
     yield f"{'ms until':<24}" + "".join(f"{name:>18}" for name in columns)
     for what in (*steps, "in all", "a core withheld"):
         yield f"{what:<24}" + "".join(f"{each[what]:>18}" for each in means.values())

@@ -33,7 +33,16 @@ def _totals() -> dict[str, float]:
     user, nice, system, idle, io_wait, hard, soft, stolen = ticks
     links = [line.split() for line in (PROC / "net/dev").read_text().splitlines()[2:]]
     disks = [line.split() for line in (PROC / "diskstats").read_text().splitlines()]
-    tcp = dict(zip(*(line.split() for line in (PROC / "net/snmp").read_text().splitlines() if line.startswith("Tcp:")), strict=True))
+    tcp = dict(
+        zip(
+            *(
+                line.split()
+                for line in (PROC / "net/snmp").read_text().splitlines()
+                if line.startswith("Tcp:")
+            ),
+            strict=True,
+        )
+    )
     return {
         "user": user + nice,
         "kernel": system + hard + soft,

@@ -118,7 +118,16 @@ The check also found a fault. A path is known by its method, and a follower's an
 | At 3 times, and with new rows cold | **3.9** | **8.7** |
 
 Real machines gave 2.7 to 4.4 s for a frozen leader. **So that test and `SitesTest` show only that the rules would meet their limits with a nearly warm successor.** They keep their prices, since they still guard those rules.
-`COLD_SUCCESSOR` has the measured ones, but leaves a follower's own work warm. It stalls for 3.1 s, and its test is expected to fail.
+
+The measured prices leave a follower's own work warm. At first they applied to one fault, `COLD_SUCCESSOR`. Now `scripts/simulate` uses them for every fault, and `MeasuredPricesTest` repeats those tests' loads and limits with them.
+
+| Longest stall at 0.5.0, s | Limit | Warm successor | Measured prices |
+| --- | --- | --- | --- |
+| Frozen leader, at 6,400 | 2.6 | 0.9 | **3.0** |
+| Cut site, at 6,400 | 2.9 | 1.2 | **5.1** |
+| Outage of 5 s, at 6,400 | 7.2 | 5.3 | 5.2 |
+| Frozen leader across sites, beside a file | 1 | under 1 | **1.4** |
+| Cut site, the same | 2 | 1.4 to 1.7 | 1.6 |
 
 ## Wrong guesses
 

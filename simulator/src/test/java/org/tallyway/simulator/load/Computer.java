@@ -45,9 +45,9 @@ final class Computer implements Platform, ChargedLoop.Cores {
     }
   }
 
-  void beAsColdAsMeasured() {
+  void beAsColdAsMeasured(boolean leads) {
     if (role == Role.LOG) {
-      warmth.beAsMeasured();
+      warmth.beAsMeasured(leads);
     }
   }
 

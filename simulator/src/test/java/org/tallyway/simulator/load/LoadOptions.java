@@ -33,6 +33,9 @@ public final class LoadOptions {
   @Option(names = "--bank", description = "One of ${COMPLETION-CANDIDATES}.")
   BankKind bank = BankKind.STEADY;
 
+  @Option(names = "--warm-successor", description = "Be kinder to a new leader than real machines.")
+  boolean warmSuccessor;
+
   @Option(names = "--fault", description = "One of ${COMPLETION-CANDIDATES}.")
   Upset upset = Upset.NONE;
 
@@ -51,7 +54,8 @@ public final class LoadOptions {
             Duration.ofSeconds(seconds),
             apart,
             watches,
-            bank);
+            bank,
+            !warmSuccessor);
     LoadRun.Ended ended = LoadRun.run(seed, trial, trace);
     ended
         .report()

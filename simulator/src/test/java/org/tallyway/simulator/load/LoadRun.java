@@ -146,6 +146,9 @@ public final class LoadRun {
     Upset upset = trial.upset();
     Loop loop = cluster.newLoop();
     journal.note("fault", upset);
+    if (trial.measuredPrices()) {
+      machines.makeSuccessorsAsColdAsMeasured(leaders.newest());
+    }
     List<Runnable> undo = upset.strike(cluster, machines, leaders.newest());
     faulty = true;
     loop.schedule(

@@ -42,6 +42,7 @@ final class Machines implements Taps {
   private double ledgerSlowness = 1;
   private final Meter meter = new Meter();
   private final List<Computer> computers = new ArrayList<>();
+  private final Map<String, Computer> newest = new HashMap<>();
   private final Map<String, Processors> processors = new HashMap<>();
   private final Map<String, Bill> bills = new HashMap<>();
 
@@ -94,8 +95,8 @@ final class Machines implements Taps {
     return () -> its.withhold(0);
   }
 
-  void makeSuccessorsAsColdAsMeasured() {
-    computers.forEach(Computer::beAsColdAsMeasured);
+  void makeSuccessorsAsColdAsMeasured(Host leader) {
+    newest.forEach((host, computer) -> computer.beAsColdAsMeasured(host.equals(leader.name())));
   }
 
   void cutPower(Host host) {
@@ -127,6 +128,7 @@ final class Machines implements Taps {
             own,
             sockets.open(host.name()),
             bills.computeIfAbsent(host.name(), _ -> new Bill())));
+    newest.put(host.name(), computers.getLast());
     return computers.getLast();
   }
 

@@ -11,14 +11,16 @@ class SitesTest {
   @ParameterizedTest
   @CsvSource({"FROZEN_LEADER, 1000", "SITE_CUT, 2000"})
   void aFaultAndTheLeadsReturnAfterItStallLittle(Upset upset, long goalMillis) {
-    Report report =
-        Runs.of(
-            Trial.of(1200, upset, Duration.ofSeconds(20))
-                .besideFile(4000)
-                .acrossSites()
-                .withAWatchInEachSite());
+    Report report = Runs.of(realDay(upset));
 
     assertThat(report.longestStall()).isLessThan(Duration.ofMillis(goalMillis));
     assertThat(report.changesOfLeader()).isEqualTo(2);
+  }
+
+  static Trial realDay(Upset upset) {
+    return Trial.of(1200, upset, Duration.ofSeconds(20))
+        .besideFile(4000)
+        .acrossSites()
+        .withAWatchInEachSite();
   }
 }

@@ -20,7 +20,7 @@ class StallsTest {
   private static final double MOST_WORK = 1.5;
   private static final Duration MARGIN = Duration.ofSeconds(1);
 
-  private static final double HIGH_SHARE = 0.8;
+  static final double HIGH_SHARE = 0.8;
 
   /** One seed of any of them may do well by chance. */
   private static final List<Upset> UPSETS =
@@ -74,14 +74,6 @@ class StallsTest {
     assertThat(stalling).isEmpty();
   }
 
-  /** Expected to fail: its practice leaves a successor three times too slow for its backlog. */
-  @Test
-  void aCashOutWaitsLittleForASuccessorAsColdAsARealOne() {
-    Duration stall = atHighLoad(Upset.COLD_SUCCESSOR).longestStall();
-
-    stillFails(() -> assertThat(stall).isLessThan(limit(Upset.COLD_SUCCESSOR, HIGH_SHARE)));
-  }
-
   @Test
   void aStarvedLeaderHandsOverOnceAndTheLaneKeepsUp() {
     Report report =
@@ -128,8 +120,11 @@ class StallsTest {
   }
 
   private static Report atHighLoad(Upset upset) {
-    return AT_HIGH_LOAD.computeIfAbsent(
-        upset, _ -> Runs.of(Trial.of(HIGH_SHARE * CAPACITY, upset, Duration.ofSeconds(12))));
+    return AT_HIGH_LOAD.computeIfAbsent(upset, _ -> Runs.of(highLoad(upset)));
+  }
+
+  static Trial highLoad(Upset upset) {
+    return Trial.of(HIGH_SHARE * CAPACITY, upset, Duration.ofSeconds(12));
   }
 
   /** With the queue in order, a cash-out waits out the fault and the repeats ahead of it. */
@@ -138,7 +133,7 @@ class StallsTest {
     return upset.floor.plusNanos(repeatsNanos).plus(MARGIN);
   }
 
-  private static void stillFails(ThrowingCallable rightResult) {
+  static void stillFails(ThrowingCallable rightResult) {
     assertThatThrownBy(rightResult).isInstanceOf(AssertionError.class);
   }
 }

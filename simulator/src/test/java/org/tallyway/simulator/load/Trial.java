@@ -10,6 +10,8 @@ import org.tallyway.simulator.cluster.Deployment;
  * @param mostWaiting the library's bound on its queue of cash-outs. One that is refused is dropped.
  * @param loadAfter for how long the load stays on from the start of the fault
  * @param sitesApart whether the three {@link Sites} are 30 ms apart
+ * @param measuredPrices whether a successor's code is as slow at first as on real machines. If not,
+ *     it is nearly warm, which tests the rules alone.
  */
 public record Trial(
     double cashOutsPerSecond,
@@ -20,7 +22,8 @@ public record Trial(
     Duration loadAfter,
     boolean sitesApart,
     int watches,
-    BankKind bank) {
+    BankKind bank,
+    boolean measuredPrices) {
 
   public enum Sender {
     LIBRARY,
@@ -41,7 +44,8 @@ public record Trial(
         loadAfter,
         false,
         Deployment.USUAL_WATCHES,
-        BankKind.STEADY);
+        BankKind.STEADY,
+        false);
   }
 
   public Trial besideFile(double perSecond) {
@@ -54,7 +58,8 @@ public record Trial(
         loadAfter,
         sitesApart,
         watches,
-        bank);
+        bank,
+        measuredPrices);
   }
 
   public Trial acrossSites() {
@@ -67,7 +72,8 @@ public record Trial(
         loadAfter,
         true,
         watches,
-        bank);
+        bank,
+        measuredPrices);
   }
 
   public Trial withAWatchInEachSite() {
@@ -80,7 +86,8 @@ public record Trial(
         loadAfter,
         sitesApart,
         Sites.COUNT,
-        bank);
+        bank,
+        measuredPrices);
   }
 
   public Trial at(BankKind other) {
@@ -93,7 +100,22 @@ public record Trial(
         loadAfter,
         sitesApart,
         watches,
-        other);
+        other,
+        measuredPrices);
+  }
+
+  public Trial atMeasuredPrices() {
+    return new Trial(
+        cashOutsPerSecond,
+        filePerSecond,
+        sender,
+        mostWaiting,
+        upset,
+        loadAfter,
+        sitesApart,
+        watches,
+        bank,
+        true);
   }
 
   public Trial withPlainEngine() {
@@ -110,6 +132,7 @@ public record Trial(
         loadAfter,
         sitesApart,
         watches,
-        bank);
+        bank,
+        measuredPrices);
   }
 }

@@ -18,8 +18,6 @@ public enum Upset {
   NONE(0, 0),
   /** The lane's leader stands still for 10 s. Its successor has never led. */
   FROZEN_LEADER(10_000, 400),
-  /** The same, and its successor's code is as slow at first as it was on real machines. */
-  COLD_SUCCESSOR(10_000, 400),
   /** For a minute, the host of the lane's leader keeps 40% of the time that its machine wants. */
   STARVED_LEADER(60_000, 3_000),
   /** The same on every machine of the lane, so that no change of leader helps. */
@@ -74,10 +72,6 @@ public enum Upset {
     return switch (this) {
       case NONE, EARLY_REPEATS, LATE_REPEATS -> List.of();
       case FROZEN_LEADER -> List.of(leader.pause());
-      case COLD_SUCCESSOR -> {
-        machines.makeSuccessorsAsColdAsMeasured();
-        yield List.of(leader.pause());
-      }
       case STARVED_LEADER -> List.of(machines.starve(leader, WITHHELD));
       case STARVED_LANE -> lane.stream().map(host -> machines.starve(host, WITHHELD)).toList();
       case SITE_CUT -> cut(cluster, Set.copyOf(machines.sites().around(leader.name())));

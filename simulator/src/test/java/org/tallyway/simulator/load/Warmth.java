@@ -29,10 +29,12 @@ final class Warmth {
     coldest = COLDEST_AFTER_PRACTICE;
   }
 
-  /** Its answers as a follower have warmed no work on new rows, and practice has gained less. */
-  void beAsMeasured() {
+  /** Practice has gained less, and a follower's answers have warmed no work on new rows. */
+  void beAsMeasured(boolean leads) {
     coldest = COLDEST_AS_MEASURED;
-    uses.remove(new Path(Work.MESSAGE, ChargedRpc.RAFT_SENDS));
+    if (!leads) {
+      uses.remove(new Path(Work.MESSAGE, ChargedRpc.RAFT_SENDS));
+    }
   }
 
   /** Counts uses of a path, and gives what its price is multiplied by. */

@@ -30,15 +30,36 @@ Only the newest of the four logs can lead, so the hold is local to that replica.
 
 That list needs a running board, and after a full stop the board waits for the lane's leader. So silence holds the election for 12 s at most, or 1 s once a seal presses. The seal itself then waits for the second question until its margin.
 
-The doubt is in memory. A replica that restarts takes it over from its peers' reports, once the upgrade is finished.
+Silence counts from the asking. It had counted only once a question had failed, so one that hung held a pressing seal for its whole time limit.
+
+## Where the doubt is kept
+
+It was first kept in each replica's memory, and [was lost in three ways](bugs/doubt-of-old-disks-was-lost.md).
+
+| Option | Verdict |
+| --- | --- |
+| Each replica takes the lowest doubt of its peers | Cures the stalled follower only while a peer that remembers is up. |
+| A file on each disk | Each would still read its own next slot, which is too high after a seal. |
+| A new command, and a field of the machine's marker | Only after `upgrade finish`, so the old way would have had to stay beside it. |
+| **A setting in the lane's terms** | Chosen. 0.5.0 stores it unread. The leader logs it before any seal, and ends it on the ledger's word. |
+
+The first draft left the moments between the election and that command. All five could restart then, with a whole roll call, and the four would already outrank the fifth.
+The log itself closes that: a term that rose by 100 or more, with no command since, is a fence, and a replica that finds one counts as admitted by a short round.
+
+A catch-up can fill slots after the doubt's. So a payment in a filled slot no longer ends the question, which goes on from the end of that window's entries.
+
+A restart used to be the way on after a loss. `recover --force` at the leader now is.
+
+A log without the gateways' token was taken to have paid nothing, but its engine may take receipts to a gateway itself. It now counts as having a silent ledger.
 
 ## Costs
 
-- With a working ledger: two round trips to a gateway, after the second that the fifth already got.
+- With a working ledger: two round trips to a gateway and two commands, after the second that the fifth already got.
 - With a silent ledger, a lane that lacks one replica issues nothing and answers no look-up. Nothing could be paid then anyway.
+- A log without the gateways' token needs the token, or a person, before it issues again.
 - After a stop of the board too, a lane with identities elects 12 s later than it did.
 - With two old disks, the lane misses its seal unless the fifth returns in time. It lost the bond before, too.
 
 ## What remains
 
-A receipt that has reached no bank is unknown to the ledger, and is still lost with two old disks. So is a cancelled one. [The limits](../docs/limits.md) have that. The two ways in which the ledger is never asked are [known issues](../docs/known-issues.md).
+A receipt that has reached no bank is unknown to the ledger, and is still lost with two old disks. So is a cancelled one. [The limits](../docs/limits.md) have that. A leader of 0.5.0 heeds no doubt.

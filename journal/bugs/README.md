@@ -144,6 +144,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [documents-disagreed](documents-disagreed.md) | The documents disagreed with each other in 19 places |
 | [doubt-hides-double-debit](doubt-hides-double-debit.md) | One open doubt turned a double debit's exit code from 1 into 3 |
 | [doubt-listed-at-the-next-poll](doubt-listed-at-the-next-poll.md) | A doubt was listed for a person up to 2 s after its time |
+| [doubt-of-old-disks-was-lost](doubt-of-old-disks-was-lost.md) | A lane forgot that it had to ask the ledger, and paid twice |
 | [doubt-reported-late-after-a-release](doubt-reported-late-after-a-release.md) | A payment read `at_bank` for up to 16 s after its gateway had given up |
 | [doubt-unlisted-after-cold-start](doubt-unlisted-after-cold-start.md) | The first list of doubts after a shard's restart left some out |
 | [doubted-return-read-paid](doubted-return-read-paid.md) | After a rollback, a returned payment read `paid` and was clawed back |

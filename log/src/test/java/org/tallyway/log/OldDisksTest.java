@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.replication.Replica.Absence;
+import org.tallyway.replication.model.Progress;
 
 /** A lane starts without one voter, and the ledger may have a payment that its disks lack. */
 class OldDisksTest {
@@ -96,6 +97,93 @@ class OldDisksTest {
     rig.gateway.ledgerDown = false;
     rig.run(3);
     assertThat(issues()).isEqualTo(!forgotten);
+  }
+
+  /** The follower's first review comes after the seal, so its own next slot is too high. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFollowerThatSleptThroughTheSealKeepsTheDoubt(boolean forgotten) {
+    sealWithoutTheLedger(forgotten);
+    rig.node(1).crash();
+    rig.node(1).restart();
+    rig.gateway.ledgerDown = false;
+    rig.run(3);
+    rig.node(1).lead();
+    rig.run(5);
+    assertThat(issues()).isEqualTo(!forgotten);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theDoubtOutlastsEveryProcess(boolean forgotten) {
+    sealWithoutTheLedger(forgotten);
+    rig.nodes.forEach(RigNode::persist);
+    restart(Absence.NONE, true);
+    rig.run(20);
+    assertThat(issues()).isFalse();
+    assertThat(rig.node(0).core.concerns()).anyMatch(its -> its.contains("until the ledger says"));
+    rig.gateway.ledgerDown = false;
+    rig.run(3);
+    assertThat(issues()).isEqualTo(!forgotten);
+    rig.nodes.forEach(node -> assertThat(node.core.lane().isWhole()).isEqualTo(!forgotten));
+  }
+
+  @Test
+  void aLogWithoutTheGatewaysTokenWaitsForIt() {
+    rig.gateway.paidSlots.add(nextSlot());
+    rig.gateway.isUnknown = true;
+    restart(Absence.PASSED_OVER, true);
+    rig.run(22);
+    assertThat(sealed()).isEqualTo(rig.board.lanes.getFirst().reserved.size());
+    assertThat(issues()).isFalse();
+    assertThat(rig.node(0).core.concerns()).anyMatch(its -> its.contains("keys/gateway.token"));
+  }
+
+  @Test
+  void onlyAPersonLetsALaneGoOnThatHasForgottenAPayment() {
+    long slot = nextSlot();
+    sealWithoutTheLedger(true);
+    rig.gateway.ledgerDown = false;
+    rig.run(3);
+    assertThat(recover(1, true).detail()).contains("Ask its leader, log-0-0");
+    assertThat(recover(0, false).detail()).contains("has forgotten slot " + slot);
+    rig.run(3);
+    assertThat(issues()).isFalse();
+
+    assertThat(recover(0, true).stage()).isEqualTo(Progress.Stage.WAITING);
+    rig.run(3);
+    assertThat(recover(0, true).stage()).isEqualTo(Progress.Stage.DONE);
+    assertThat(issues()).isTrue();
+    rig.node(1).lead();
+    rig.run(3);
+    assertThat(issues()).isTrue();
+    rig.nodes.forEach(node -> assertThat(node.core.concerns()).isEmpty());
+  }
+
+  @Test
+  void aQuestionThatHangsHoldsAPressingSealForNoLongerThanOneThatFails() {
+    long window = Windows.windowOf(nextSlot());
+    rig.gateway.takesNoLists = true;
+    rig.node(0).leaveLaneWithoutLeader();
+    rig.run(14);
+    assertThat(sealed()).isLessThanOrEqualTo(window);
+    restart(Absence.PASSED_OVER, true);
+    rig.run(1.8);
+    assertThat(sealed()).isGreaterThan(window);
+  }
+
+  private void sealWithoutTheLedger(boolean forgotten) {
+    if (forgotten) {
+      rig.gateway.paidSlots.add(nextSlot());
+    }
+    rig.gateway.ledgerDown = true;
+    restart(Absence.PASSED_OVER, true);
+    rig.run(22);
+    assertThat(sealed()).isEqualTo(rig.board.lanes.getFirst().reserved.size());
+  }
+
+  private Progress recover(int node, boolean force) {
+    return rig.node(node).group.recover(rig.node(node).name, force).orElseThrow();
   }
 
   @Test

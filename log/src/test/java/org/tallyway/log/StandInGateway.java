@@ -77,6 +77,11 @@ final class StandInGateway {
   boolean mayLackReturns;
   boolean takesNoPayments;
   boolean takesNoQuestions;
+  boolean takesNoLists;
+
+  /** As to a log that lacks the gateways' token. */
+  boolean isUnknown;
+
   boolean takesNoParking;
 
   /** As while no watch runs: orders take effect, and read as unknown. */
@@ -121,7 +126,7 @@ final class StandInGateway {
   Gateways forNode() {
     var service = new Endpoints.Service(List.of(ADDRESS), "");
     return new Gateways(
-        () -> service,
+        () -> isUnknown ? Endpoints.Service.UNUSED : service,
         loop -> {
           var http =
               new ScriptedHttp(
@@ -130,6 +135,7 @@ final class StandInGateway {
                       (takesNoPayments && request.path().equals(FrameAnswer.PATH))
                               || (takesNoQuestions
                                   && request.path().equals("/v1/payments/outcomes"))
+                              || (takesNoLists && request.path().startsWith("/v1/banks/"))
                               || (takesNoCancellations
                                   && request.path().equals("/v1/cancellations"))
                           ? Optional.empty()

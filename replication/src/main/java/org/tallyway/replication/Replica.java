@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.tallyway.protocol.wire.InvalidException;
+import org.tallyway.replication.model.Progress;
 import org.tallyway.runtime.GroupStanding;
 
 /**
@@ -218,6 +220,13 @@ public interface Replica<R> extends AutoCloseable {
   default void holdForAbsent(Optional<String> why) {}
 
   /**
+   * Lets the role answer {@link Administration#recover} while the group itself waits for nobody.
+   *
+   * @param role told on the loop whether to force, and empty if it waits for nothing either
+   */
+  default void recoverThrough(Function<Boolean, Optional<Progress>> role) {}
+
+  /**
    * The commands in this replica's log that its machine has not applied as of this call, committed
    * or not. Empty if the machine is not whole, or the log cannot be read. On the loop.
    */
@@ -242,7 +251,10 @@ public interface Replica<R> extends AutoCloseable {
     /** Its roll call lacks one voter, and could do without it. */
     AWAITED,
 
-    /** It was admitted without that voter, so two old disks among the rest would go unseen. */
+    /**
+     * It was admitted without that voter, or its group was and has logged no command since. So two
+     * old disks among the rest would go unseen.
+     */
     PASSED_OVER
   }
 

@@ -5,10 +5,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.tallyway.archive.Archive;
+import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
+import org.tallyway.log.state.Terms;
 import org.tallyway.protocol.window.Windows;
+import org.tallyway.replication.Outcome;
 import org.tallyway.replication.Replica.Absence;
+import org.tallyway.replication.model.Progress;
 import org.tallyway.runtime.Loop;
 
 /**
@@ -18,7 +24,8 @@ import org.tallyway.runtime.Loop;
  *
  * <p>They ask <em>before</em> they elect a leader, while the fifth can still come back and put all
  * right. They ask again <em>after</em> it, when the next slot is known exactly, and issue nothing
- * until then. Only a silent ledger lets them elect, or seal, without its word.
+ * until then. Only a silent ledger lets them elect, or seal, without its word. Their leader first
+ * records the {@link Doubt}, so that it binds every replica, and outlasts them all.
  */
 final class OldDiskCheck {
   private static final long PAUSE_NANOS = Duration.ofMillis(250).toNanos();
@@ -34,6 +41,10 @@ final class OldDiskCheck {
 
   private static final String ASKING =
       "One replica is absent, so the others ask the ledger whether their disks lack any payment. Start that replica, or the gateways and the ledger.";
+  private static final String UNHEARD =
+      "The lane went on without one replica, and issues nothing until the ledger says that it lacks no payment. Start the gateways and the ledger, and give the log nodes keys/gateway.token.";
+  private static final String RISK =
+      "Lane %d went on without one replica, and may have forgotten payments from slot %d on%s. If it issues again, the repeat of a forgotten payout is paid again.";
   private static final String OLD_DISKS =
       "The ledger has a payment in slot %d, which no replica that answers has, so at least two of their disks are old. The lane waits for the absent replica: start it. `tallyway recover --force` would give up what it holds, and let those ids be paid again.";
   private static final String FORGOTTEN =
@@ -46,22 +57,36 @@ final class OldDiskCheck {
     CLEARED
   }
 
+  /** A word counts only for the doubt that it was asked about. */
+  private record Question(long version, long from) {}
+
   private final Lane lane;
   private final Loop loop;
+  private final Runnable onNews;
   private Claims claims = _ -> completedFuture(Optional.of(Claims.Word.NONE));
   private Stage stage = Stage.IDLE;
 
   /** The last answer in this stage. */
   private Optional<Claims.Word> word = Optional.empty();
 
-  /** The next slot as the lane went on. */
-  private Optional<Long> wentOnAt = Optional.empty();
+  /** The next slot as this replica saw the lane go on, and the version of the doubt by then. */
+  private Optional<Question> wentOn = Optional.empty();
+
+  private Optional<Question> question = Optional.empty();
+
+  /** The ledger has no payment that the lane lacks between the question's slot and this one. */
+  private long askFrom;
+
+  /** The question that a person has answered in the ledger's place, until that is confirmed. */
+  private Optional<Question> forced = Optional.empty();
 
   private Optional<Long> silentSinceNanos = Optional.empty();
   private long askAtNanos;
   private boolean asking;
+  private boolean recording;
 
-  OldDiskCheck(Lane lane, Loop loop) {
+  OldDiskCheck(Lane lane, Loop loop, Runnable onNews) {
+    this.onNews = onNews;
     this.lane = lane;
     this.loop = loop;
     askAtNanos = loop.nanoTime();
@@ -91,52 +116,100 @@ final class OldDiskCheck {
           lane.slotAfterLog()
               .thenCompose(
                   slot -> slot.map(claims::from).orElse(completedFuture(Optional.empty()))));
-    } else if (stage == Stage.AFTER && behind) {
-      wentOnAt = Optional.empty();
-      word = Optional.empty();
-    } else if (stage == Stage.AFTER) {
-      lane.machine().ifPresent(this::reviewAfter);
+    } else if (stage != Stage.BEFORE && isUnsure()) {
+      lane.machine().ifPresent(machine -> reviewAfter(machine, behind));
+    } else if (stage != Stage.BEFORE) {
+      turnTo(Optional.empty());
+      silentSinceNanos = Optional.empty();
     }
   }
 
-  /** Takes over a peer's doubt, as a replica must that has started since the lane went on. */
+  /** Takes over a peer's doubt, which no leader may have recorded yet. */
   void share(long slot) {
-    if (stage == Stage.IDLE) {
+    if (stage == Stage.IDLE && lane.machine().isPresent() && !recorded().isOpen()) {
       enter(Stage.AFTER);
-      wentOnAt = Optional.of(slot);
+      wentOn = Optional.of(new Question(recorded().version(), slot));
     }
   }
 
   /** What a peer must {@link #share}. */
   Optional<Long> doubt() {
-    return wentOnAt.filter(_ -> isUnsure());
+    return wentOn.filter(_ -> stage == Stage.AFTER && !recorded().isOpen()).map(Question::from);
   }
 
   /** Whether the lane may lack payments, and so must give out no slot and speak for no id. */
   boolean isUnsure() {
-    return stage == Stage.AFTER;
+    return stage == Stage.AFTER || recorded().isOpen();
   }
 
   /** A seal voids whatever was forgotten, so it waits for as long as the bond allows. */
   boolean maySeal(boolean pressed) {
-    return !isUnsure() || (pressed && word.isEmpty() && isSilentFor(SILENCE_NANOS));
+    return !isUnsure()
+        || (pressed && recorded().isOpen() && word.isEmpty() && isSilentFor(SILENCE_NANOS));
   }
 
   Optional<String> concern() {
-    return isUnsure()
+    return question.isPresent() && isUnsure()
         ? word.flatMap(Claims.Word::slot)
             .map(FORGOTTEN::formatted)
-            .or(() -> Optional.of(ASKING).filter(_ -> isSilentFor(SILENCE_NANOS)))
+            .or(() -> Optional.of(UNHEARD).filter(_ -> isSilentFor(SILENCE_NANOS)))
         : Optional.empty();
+  }
+
+  /** The answer to `tallyway recover`, if the lane waits for this check. */
+  Optional<Progress> recover(boolean force) {
+    if (!isUnsure()) {
+      Optional<Question> given = forced;
+      forced = Optional.empty();
+      return given.map(its -> Progress.done("Forced. " + risk(its)));
+    }
+    if (!lane.replica().leading()) {
+      return Optional.of(
+          lane.replica()
+              .leader()
+              .map(name -> "The lane waits for the ledger. Ask its leader, " + name + ".")
+              .map(Progress::refused)
+              .orElse(Progress.waiting("The lane has no leader.")));
+    }
+    if (question.isPresent() && !force) {
+      return question.map(this::risk).map(Progress::refused);
+    }
+    forced = question;
+    return Optional.of(Progress.waiting("The lane has yet to record that."));
+  }
+
+  private String risk(Question open) {
+    return RISK.formatted(
+        lane.number(),
+        open.from(),
+        word.flatMap(Claims.Word::slot).map(", and has forgotten slot %d"::formatted).orElse(""));
+  }
+
+  private Doubt recorded() {
+    return Doubt.in(lane.newestTerms().orElse(Terms.NONE), lane.number());
   }
 
   private void enter(Stage next) {
     if (next != stage) {
       stage = next;
+      question = Optional.empty();
       word = Optional.empty();
       askAtNanos = loop.nanoTime();
       silentSinceNanos = silentSinceNanos.filter(_ -> next == Stage.AFTER);
     }
+  }
+
+  private void turnTo(Optional<Question> next) {
+    if (!next.equals(question)) {
+      question = next;
+      askAfresh(next.map(Question::from).orElse(0L));
+    }
+  }
+
+  private void askAfresh(long slot) {
+    askFrom = slot;
+    word = Optional.empty();
+    askAtNanos = loop.nanoTime();
   }
 
   private Optional<String> reasonToHold(boolean pressed) {
@@ -149,16 +222,62 @@ final class OldDiskCheck {
     return Optional.of(ASKING).filter(_ -> !isSilentFor(pressed ? SILENCE_NANOS : PATIENCE_NANOS));
   }
 
-  private void reviewAfter(LaneMachine machine) {
-    if (wentOnAt.isEmpty()) {
-      wentOnAt = Optional.of(machine.nextSlot());
+  private void reviewAfter(LaneMachine machine, boolean behind) {
+    Doubt doubt = recorded();
+    if (stage == Stage.AFTER && (wentOn.isEmpty() || behind)) {
+      wentOn = Optional.of(new Question(doubt.version(), machine.nextSlot()));
     }
-    // A leader that has had its word may have filled the slot since, and only such a one does.
-    if (word.filter(its -> its.slot().map(slot -> isFilled(slot, machine)).orElse(true))
-        .isPresent()) {
+    Optional<Question> own = wentOn.filter(_ -> stage == Stage.AFTER);
+    if (!doubt.isOpen() && own.orElseThrow().version() < doubt.version()) {
+      // A leader has had its word since.
       enter(Stage.CLEARED);
-    } else if (isDue()) {
-      ask(claims.from(wentOnAt.orElseThrow()).thenComposeAsync(this::onceCurrent, loop));
+    } else if (!doubt.isOpen() && lane.replica().leading()) {
+      record(doubt.replacedBy(own.map(Question::from)));
+    } else if (behind) {
+      turnTo(Optional.empty());
+    } else {
+      turnTo(
+          Stream.concat(doubt.from().stream(), own.map(Question::from).stream())
+              .min(Long::compare)
+              .map(from -> new Question(doubt.version(), from)));
+      pursue(machine, doubt);
+    }
+  }
+
+  private void pursue(LaneMachine machine, Doubt doubt) {
+    Optional<Long> named = word.flatMap(Claims.Word::slot);
+    Optional<Long> filledBelow = named.flatMap(slot -> endOfFilled(slot, machine));
+    // With no doubt on record, only a leader that has had its word can have filled the slot.
+    if (forced.equals(question)
+        || (word.isPresent() && named.isEmpty())
+        || (filledBelow.isPresent() && !doubt.isOpen())) {
+      if (!doubt.isOpen()) {
+        enter(Stage.CLEARED);
+      } else if (lane.replica().leading()) {
+        record(doubt.replacedBy(Optional.empty()));
+      }
+      return;
+    }
+    filledBelow.ifPresent(this::askAfresh);
+    if (isDue()) {
+      ask(claims.from(askFrom).thenComposeAsync(this::onceCurrent, loop));
+    }
+  }
+
+  private void record(Command news) {
+    if (!recording) {
+      recording = true;
+      var _ =
+          lane.replica()
+              .submit(news.toBytes())
+              .thenAcceptAsync(
+                  outcome -> {
+                    recording = false;
+                    if (outcome instanceof Outcome.Applied) {
+                      onNews.run();
+                    }
+                  },
+                  loop);
     }
   }
 
@@ -168,14 +287,15 @@ final class OldDiskCheck {
         : lane.replica().awaitCurrent().thenApply(current -> heard.filter(_ -> current));
   }
 
-  private static boolean isFilled(long slot, LaneMachine machine) {
+  /** The first slot after this one that its window lacks. Empty if it lacks this one. */
+  private static Optional<Long> endOfFilled(long slot, LaneMachine machine) {
     long window = Windows.windowOf(slot);
-    return window < machine.store().archive().sealedWindows()
-        ? machine
-            .store()
-            .read(() -> Windows.indexOf(slot) < machine.store().archive().sealed(window).used())
-            .orElse(false)
-        : window == Windows.windowOf(machine.nextSlot()) && slot < machine.nextSlot();
+    Archive archive = machine.store().archive();
+    Optional<Long> end =
+        window < archive.sealedWindows()
+            ? machine.store().read(() -> Windows.firstSlot(window) + archive.sealed(window).used())
+            : Optional.of(machine.nextSlot()).filter(next -> Windows.windowOf(next) == window);
+    return end.filter(below -> slot < below);
   }
 
   private boolean isDue() {
@@ -186,27 +306,30 @@ final class OldDiskCheck {
     return silentSinceNanos.filter(since -> loop.nanoTime() - since >= nanos).isPresent();
   }
 
-  private void ask(CompletableFuture<Optional<Claims.Word>> question) {
+  /** Silence counts from the asking, since a ledger that is slow can hold a question for long. */
+  private void ask(CompletableFuture<Optional<Claims.Word>> answer) {
     asking = true;
     Stage askedIn = stage;
-    Optional<Long> askedFrom = wentOnAt;
-    long askedAtNanos = loop.nanoTime();
+    Optional<Question> asked = question;
+    silentSinceNanos = silentSinceNanos.or(() -> Optional.of(loop.nanoTime()));
     var _ =
-        question.thenAcceptAsync(
+        answer.thenAcceptAsync(
             heard -> {
               asking = false;
-              if (askedIn == stage && askedFrom.equals(wentOnAt)) {
-                hear(heard, askedAtNanos);
+              if (askedIn == stage && asked.equals(question)) {
+                hear(heard);
               }
             },
             loop);
   }
 
   /** A later silence takes no word back. */
-  private void hear(Optional<Claims.Word> heard, long askedAtNanos) {
+  private void hear(Optional<Claims.Word> heard) {
     word = heard.or(() -> word);
-    silentSinceNanos =
-        heard.isPresent() ? Optional.empty() : silentSinceNanos.or(() -> Optional.of(askedAtNanos));
+    silentSinceNanos = silentSinceNanos.filter(_ -> heard.isEmpty());
     askAtNanos = loop.nanoTime() + (word.isPresent() ? LONG_PAUSE_NANOS : PAUSE_NANOS);
+    if (heard.isPresent()) {
+      onNews.run();
+    }
   }
 }

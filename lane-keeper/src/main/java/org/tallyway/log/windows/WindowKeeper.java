@@ -124,7 +124,7 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
     restores = new RestoreGuard(loop, tenureCheck, recovery);
     pledger = new Pledger(lane.number(), operator, loop, around.board());
     impairment = new Impairment(lane, loop, peers);
-    oldDisks = new OldDiskCheck(lane, loop);
+    oldDisks = new OldDiskCheck(lane, loop, this::review);
     askedAtNanos = loop.nanoTime();
     saidReadyAtNanos = loop.nanoTime();
     windDownEndsAtNanos = loop.nanoTime();
@@ -149,6 +149,7 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
     around.feed().onRise(_ -> loop.execute(this::review));
     lane.onSeal(this::review);
     lane.guardWith(this);
+    lane.replica().recoverThrough(oldDisks::recover);
     reviews = loop.every(REVIEW_PERIOD, this::review);
   }
 

@@ -12,11 +12,11 @@ import org.tallyway.protocol.wire.Decoder;
 
 /** Asks the gateways for each bank's list of hand-overs, which every release has. */
 public record LedgerClaims(int lane, PayoutWorld world) implements Claims {
-  /** A log without the gateways' token sends no payout, and has nobody to ask. */
+  /** A log without the gateways' token hears nothing, though its engine may have paid receipts. */
   @Override
   public CompletableFuture<Optional<Word>> from(long slot) {
     if (!world.gateways().areKnown()) {
-      return completedFuture(Optional.of(Word.NONE));
+      return completedFuture(Optional.empty());
     }
     List<CompletableFuture<Optional<Word>>> asked =
         Stream.concat(world.operator().banksNow().names().stream(), Stream.of(HandOvers.NO_BANK))

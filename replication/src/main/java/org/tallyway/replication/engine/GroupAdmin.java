@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.wire.Decoder;
@@ -52,6 +53,7 @@ public final class GroupAdmin implements Administration {
   private final Runnable handOver;
   private final BiPredicate<String, String> lists;
   private final RpcMethod changeMethod;
+  private volatile Function<Boolean, Optional<Progress>> role = _ -> Optional.empty();
 
   GroupAdmin(
       Seat seat,
@@ -95,8 +97,10 @@ public final class GroupAdmin implements Administration {
   @Override
   public Progress recover(boolean force) {
     if (restartRollCall.caughtUp() || voter.leader().isPresent()) {
-      return Progress.done(
-          seat.name() + " waits for no absent node, so there is nothing to force.");
+      return role.apply(force)
+          .orElse(
+              Progress.done(
+                  seat.name() + " waits for no absent node, so there is nothing to force."));
     }
     if (restartRollCall.dispute().isPresent()) {
       return Progress.done("Forcing would not help. " + restartRollCall.dispute().get());
@@ -120,6 +124,10 @@ public final class GroupAdmin implements Administration {
       voter.restartAt(Anchor.founding(restartRollCall.voters()));
     }
     return Progress.done("Forced. " + risk);
+  }
+
+  void recoverThrough(Function<Boolean, Optional<Progress>> next) {
+    role = next;
   }
 
   void listen() {

@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.replication.CopyCheck;
@@ -30,6 +31,7 @@ import org.tallyway.replication.machine.StateDirectories;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Payload;
 import org.tallyway.replication.model.Position;
+import org.tallyway.replication.model.Progress;
 import org.tallyway.replication.model.Run;
 import org.tallyway.replication.placement.Placement;
 import org.tallyway.replication.wire.Links;
@@ -361,6 +363,11 @@ public final class RaftReplica<R> implements Replica<R> {
   @Override
   public Absence absence() {
     return restartRollCall.absence();
+  }
+
+  @Override
+  public void recoverThrough(Function<Boolean, Optional<Progress>> role) {
+    admin.recoverThrough(role);
   }
 
   @Override

@@ -47,6 +47,9 @@ final class RestartRollCall {
   /** Each peer's last answer, of whichever round. */
   private final Map<String, Message.Report> lastReports = new TreeMap<>();
 
+  /** Whether the last life ended after a short round, and before the role could record that. */
+  private final boolean foundFence;
+
   private final BooleanSupplier cold;
   private Message.Willing allowed = Message.Willing.NO;
   private Optional<String> hold = Optional.empty();
@@ -70,6 +73,8 @@ final class RestartRollCall {
     this.log = log;
     this.outbox = outbox;
     tick = world.tuning().tick();
+    foundFence =
+        !log.blank() && log.outline().risesSinceLastCommand().anyMatch(ShortRound::isFence);
     page = new MarkPage(world.disk().lastingMemory(seat.name(), seat.dataDir(), MarkPage.BYTES));
     rule =
         new SafeRestart(
@@ -136,7 +141,7 @@ final class RestartRollCall {
   }
 
   Replica.Absence absence() {
-    if (rule.admittedByShortRound()) {
+    if (rule.admittedByShortRound() || (foundFence && admitted())) {
       return Replica.Absence.PASSED_OVER;
     }
     return lacksOneVoter() ? Replica.Absence.AWAITED : Replica.Absence.NONE;

@@ -6,6 +6,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.tallyway.replication.model.Anchor;
 import org.tallyway.replication.model.Entry;
 import org.tallyway.replication.model.Eras;
@@ -110,6 +112,12 @@ public final class Outline {
     List<Entry> joins =
         then.all().stream().flatMap(node -> lastJoinOf(node, index).stream()).toList();
     return new Anchor(at(index), lastCommand, membersIndex, then, erasThrough(index), joins);
+  }
+
+  /** By how much each entry after the last command raised the term. */
+  public IntStream risesSinceLastCommand() {
+    return LongStream.iterate(last.index(), marks::containsKey, index -> index - 1)
+        .mapToInt(index -> at(index).term() - at(index - 1).term());
   }
 
   /** The newest entry that admits any life of a node. */

@@ -42,6 +42,11 @@ public final class ShortRound {
                         && newest.reaches(one.lostEnd()));
   }
 
+  /** Whether a term that rose by so much at once was a fence. A forced recovery skips far more. */
+  public static boolean isFence(int rise) {
+    return rise >= TERMS_SKIPPED && rise < TERMS_SKIPPED * TERMS_SKIPPED;
+  }
+
   public static boolean isNewest(Report own, Collection<Report> answers) {
     return answers.stream().map(Report::last).allMatch(own.last()::reaches);
   }

@@ -145,6 +145,21 @@ class ColdStartTest {
     rig.assertAllHoldEverything();
   }
 
+  /** The fifth's log is overwritten from then on, though the next roll call is a whole one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShortRoundIsRememberedUntilACommandFollowsIt(boolean commandFollows) {
+    rig.commit(3);
+    cutPower();
+    FOUR.forEach(name -> allow(rig.start(name), false, true));
+    assertThat(electsWithin(LONG)).isTrue();
+    rig.commit(commandFollows ? 1 : 0);
+    FOUR.forEach(rig::kill);
+    rig.listed.forEach(rig::start);
+    assertThat(rig.awaitLeader().replica.absence())
+        .isEqualTo(commandFollows ? Replica.Absence.NONE : Replica.Absence.PASSED_OVER);
+  }
+
   @Test
   void aReplicaAnswersTheRollCallWhileItsMachineOpens() {
     rig.commit(5);

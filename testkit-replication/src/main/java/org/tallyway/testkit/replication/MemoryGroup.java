@@ -3,6 +3,7 @@ package org.tallyway.testkit.replication;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,12 +12,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.replication.Outcome;
 import org.tallyway.replication.Replica;
 import org.tallyway.replication.Replication;
 import org.tallyway.replication.StateMachine;
+import org.tallyway.replication.model.Progress;
 import org.tallyway.runtime.Halt;
 
 /**
@@ -40,6 +43,7 @@ public final class MemoryGroup {
   private Duration distance = Duration.ZERO;
   private boolean refusing;
   private volatile boolean mayBeReplaced;
+  private final Map<String, Function<Boolean, Optional<Progress>>> recoveries = new HashMap<>();
   private Replica.Absence absence = Replica.Absence.NONE;
   private boolean flawsAllowed;
   private boolean flawed;
@@ -94,6 +98,11 @@ public final class MemoryGroup {
   /** The same for why it would wait for an absent voter. */
   public Optional<String> hold(String name) {
     return holds.getOrDefault(name, Optional.empty());
+  }
+
+  /** What a seat's role says to `tallyway recover`. */
+  public Optional<Progress> recover(String name, boolean force) {
+    return recoveries.getOrDefault(name, _ -> Optional.empty()).apply(force);
   }
 
   /** Moves leadership to an open seat. Commands in flight are applied, but end as unknown. */
@@ -294,6 +303,11 @@ public final class MemoryGroup {
     @Override
     public Absence absence() {
       return start;
+    }
+
+    @Override
+    public void recoverThrough(Function<Boolean, Optional<Progress>> role) {
+      recoveries.put(name, role);
     }
 
     @Override

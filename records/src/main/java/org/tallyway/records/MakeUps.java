@@ -41,12 +41,28 @@ final class MakeUps {
   /**
    * @param payments those of kind {@code pay} that name it, and are no reissues of it
    */
-  MakeUps(Linked wage, List<Linked> payments) {
+  static MakeUps naming(Linked wage, List<Linked> payments) {
+    return new MakeUps(wage, payments, true);
+  }
+
+  /**
+   * For payments that name an earlier try at the wage. They settle nothing, and whoever sent this
+   * try has judged those that were logged before it.
+   */
+  static MakeUps namingEarlierTries(Linked wage, List<Linked> payments) {
+    long sentAtMs = wage.decision().loggedAtMs();
+    return new MakeUps(
+        wage,
+        payments.stream().filter(each -> each.decision().loggedAtMs() >= sentAtMs).toList(),
+        false);
+  }
+
+  private MakeUps(Linked wage, List<Linked> payments, boolean nameIt) {
     this.wage = wage;
     wage.history.stream()
         .filter(Standing::hasLostAny)
         .findFirst()
-        .ifPresent(failure -> linesOf(payments).forEach(tries -> place(tries, failure)));
+        .ifPresent(failure -> linesOf(payments).forEach(tries -> place(tries, failure, nameIt)));
     NavigableMap<Long, List<Change>> changes = new TreeMap<>();
     rounds.values().forEach(round -> round.lines.forEach(tries -> follow(round, tries, changes)));
     changes.forEach(
@@ -97,15 +113,17 @@ final class MakeUps {
     return lines;
   }
 
-  private void place(List<Linked> tries, DatedOutcome failure) {
-    if (tries.stream().noneMatch(each -> mayAnswer(each, failure) || isMirrored(each, failure))) {
-      return;
-    }
+  private void place(List<Linked> tries, DatedOutcome failure, boolean nameIt) {
     Brief first = tries.getFirst().decision();
     DatedOutcome seen = wage.stateAt(first.loggedAtMs());
+    boolean mayAnswerAnEarlierTry = !nameIt && Standing.of(seen) != Standing.EXECUTED;
+    if (!mayAnswerAnEarlierTry
+        && tries.stream().noneMatch(each -> mayAnswer(each, failure) || isMirrored(each, failure))) {
+      return;
+    }
     // A reissue of some other payment pays for that one.
     long backMinor =
-        first.replaces().isEmpty() && Standing.of(seen) == Standing.EXECUTED
+        nameIt && first.replaces().isEmpty() && Standing.of(seen) == Standing.EXECUTED
             ? seen.remarks().returnedMinor()
             : 0;
     rounds

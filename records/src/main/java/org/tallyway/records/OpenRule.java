@@ -1,5 +1,6 @@
 package org.tallyway.records;
 
+import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -32,6 +33,8 @@ final class OpenRule {
   private final Function<Linked, List<Linked>> followers;
   private final Map<Linked, Line> lines = new HashMap<>();
   private final Map<Linked, MakeUps> makeUps = new HashMap<>();
+  private final Map<Linked, MakeUps> strays = new HashMap<>();
+  private final Map<Line, Map<Linked, List<Linked>>> paymentsOfLines = new HashMap<>();
   private final Map<Line, Map<Linked, List<Step>>> stepsOfLines = new HashMap<>();
 
   /**
@@ -60,7 +63,10 @@ final class OpenRule {
     for (Linked each : changed) {
       Optional<Linked> named = namedBy(each);
       named.ifPresent(near::add);
-      named.filter(OpenRule::hasEverLost).flatMap(this::namedBy).ifPresent(near::add);
+      named
+          .filter(OpenRule::hasEverLost)
+          .ifPresent(
+              failed -> lineOf(failed).tries().forEach(its -> namedBy(its).ifPresent(near::add)));
       if (each.decision().kind() == Kind.HOLD) {
         near.addAll(followers.apply(each));
       }
@@ -78,18 +84,22 @@ final class OpenRule {
           followers.apply(item).stream()
               .filter(taker -> hasEverLost(taker) && taker.standingAt(atMs).isUnpaidForGood())
               .filter(taker -> !isReplaced(taker, atMs))
-              .flatMap(taker -> makeUpsOf(taker).behind(atMs, !taker.hasCurrencyOf(item)));
+              .flatMap(taker -> behindBoth(taker, atMs, !taker.hasCurrencyOf(item)));
     } else if (item.standingAt(atMs) == Standing.EXECUTED) {
-      payments = makeUpsOf(item).behind(atMs, false);
+      payments = behindBoth(item, atMs, false);
     } else {
       var tries = new Tries(lineOf(item));
       lineOf(item).tries().forEach(each -> tries.move(each, atMs));
+      Optional<Linked> due = tries.due(atMs);
       payments =
-          tries.due(atMs).stream()
-              .flatMap(tries::namedFrom)
-              .flatMap(each -> makeUpsOf(each).behind(atMs, !each.hasCurrencyOf(item)));
+          Stream.concat(
+              due.stream()
+                  .flatMap(tries::namedFrom)
+                  .flatMap(each -> makeUpsOf(each).behind(atMs, !each.hasCurrencyOf(item))),
+              due.stream().flatMap(each -> straysOf(each).behind(atMs, false)));
     }
     return payments
+        .distinct()
         .sorted(
             Comparator.<Linked, Boolean>comparing(each -> each.hasCurrencyOf(item))
                 .thenComparingLong(each -> -each.decision().amountMinor())
@@ -99,6 +109,11 @@ final class OpenRule {
         .toList();
   }
 
+  private Stream<Linked> behindBoth(Linked payment, long atMs, boolean settledToo) {
+    return Stream.concat(
+        makeUpsOf(payment).behind(atMs, settledToo), straysOf(payment).behind(atMs, false));
+  }
+
   private List<Step> stepsOfHold(Linked hold) {
     NavigableMap<Long, Taken> changes = new TreeMap<>();
     Linked.momentsOf(List.of(hold)).forEach(atMs -> changes.put(atMs, Taken.NONE));
@@ -106,6 +121,7 @@ final class OpenRule {
       Set<Long> moments = Linked.momentsOf(List.of(taker));
       if (hasEverLost(taker)) {
         moments.addAll(makeUpsOf(taker).moments());
+        moments.addAll(straysOf(taker).moments());
         moments.addAll(Linked.momentsOf(taker.successors.stream().map(known).toList()));
       }
       Taken before = Taken.NONE;
@@ -141,7 +157,8 @@ final class OpenRule {
       return standing == Standing.EXECUTED ? Taken.of(part, 0, 0) : Taken.of(0, part, 0);
     }
     // Its part is held again, but for what the worker has had in its place.
-    Taken madeUp = hasEverLost(taker) ? madeUpOf(taker, hold, atMs) : Taken.NONE;
+    Taken madeUp =
+        hasEverLost(taker) ? inCurrencyOf(hold, taker, paidFor(taker, atMs)) : Taken.NONE;
     return isReplaced(taker, atMs) ? madeUp.onlySettled() : madeUp;
   }
 
@@ -159,6 +176,7 @@ final class OpenRule {
       holdOf(each).ifPresent(hold -> moments.addAll(Linked.momentsOf(List.of(hold))));
       if (hasEverLost(each)) {
         moments.addAll(makeUpsOf(each).moments());
+        moments.addAll(straysOf(each).moments());
       }
       moments.forEach(atMs -> touched.computeIfAbsent(atMs, _ -> new LinkedHashSet<>()).add(each));
     }
@@ -178,7 +196,7 @@ final class OpenRule {
           step = tries.whole(due.orElseThrow(), atMs);
         } else if (hasEverLost(each) && each.standingAt(atMs) == Standing.EXECUTED) {
           long backMinor = each.stateAt(atMs).remarks().returnedMinor();
-          step = makeUpsOf(each).at(atMs).from(atMs, OpenList.OWED, backMinor);
+          step = paidFor(each, atMs).from(atMs, OpenList.OWED, backMinor);
         }
         add(steps.computeIfAbsent(each, _ -> new ArrayList<>()), step);
       }
@@ -239,7 +257,7 @@ final class OpenRule {
           .orElse(due);
     }
 
-    /** Whoever sent a reissue has judged the payments that name the tries before it. */
+    /** The tries from that one on that some payment names. */
     Stream<Linked> namedFrom(Linked due) {
       return named.stream().filter(each -> line.depthOf(each) >= line.depthOf(due));
     }
@@ -247,9 +265,10 @@ final class OpenRule {
     Step whole(Linked due, long atMs) {
       long amountMinor = due.decision().amountMinor();
       return namedFrom(due)
-          .map(each -> madeUpOf(each, due, atMs))
+          .map(each -> inCurrencyOf(due, each, makeUpsOf(each).at(atMs)))
           .reduce(
               Taken.of(0, those(Standing.UNDER_WAY).isEmpty() ? 0 : amountMinor, 0), Taken::plus)
+          .plus(straysOf(due).at(atMs))
           .from(
               atMs,
               due.standingAt(atMs) == Standing.FAILED ? OpenList.OWED : OpenList.CANCELLED,
@@ -261,9 +280,12 @@ final class OpenRule {
     }
   }
 
-  /** What has made up a payment, in an item's currency. */
-  private Taken madeUpOf(Linked payment, Linked item, long atMs) {
-    Taken madeUp = makeUpsOf(payment).at(atMs);
+  /** What has made up a payment, or may have. */
+  private Taken paidFor(Linked payment, long atMs) {
+    return makeUpsOf(payment).at(atMs).plus(straysOf(payment).at(atMs));
+  }
+
+  private static Taken inCurrencyOf(Linked item, Linked payment, Taken madeUp) {
     return payment.hasCurrencyOf(item)
         ? madeUp
         : madeUp.atUnknownRate(item.decision().amountMinor());
@@ -272,13 +294,41 @@ final class OpenRule {
   private MakeUps makeUpsOf(Linked payment) {
     return makeUps.computeIfAbsent(
         payment,
+        _ -> MakeUps.naming(payment, paymentsOf(lineOf(payment)).getOrDefault(payment, List.of())));
+  }
+
+  /** The payments that name a try before this one, and so may have been meant for it. */
+  private MakeUps straysOf(Linked payment) {
+    Line line = lineOf(payment);
+    return strays.computeIfAbsent(
+        payment,
         _ ->
-            new MakeUps(
+            MakeUps.namingEarlierTries(
                 payment,
-                followers.apply(payment).stream()
-                    .filter(each -> each.decision().kind() == Kind.PAY)
-                    .filter(each -> !lineOf(payment).tries().contains(each))
+                paymentsOf(line).entrySet().stream()
+                    .filter(named -> line.depthOf(named.getKey()) < line.depthOf(payment))
+                    .flatMap(named -> named.getValue().stream())
                     .toList()));
+  }
+
+  /** By each try that has lost anything, the payments that name it and are no tries themselves. */
+  private Map<Linked, List<Linked>> paymentsOf(Line line) {
+    return paymentsOfLines.computeIfAbsent(
+        line,
+        _ -> {
+          Map<Linked, List<Linked>> byTry = new LinkedHashMap<>();
+          for (Linked named : line.tries().stream().filter(OpenRule::hasEverLost).toList()) {
+            List<Linked> payments =
+                followers.apply(named).stream()
+                    .filter(each -> each.decision().kind() == Kind.PAY)
+                    .filter(each -> !line.tries().contains(each))
+                    .toList();
+            if (!payments.isEmpty()) {
+              byTry.put(named, payments);
+            }
+          }
+          return byTry;
+        });
   }
 
   private Line lineOf(Linked member) {

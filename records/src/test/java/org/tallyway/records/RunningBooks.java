@@ -44,6 +44,7 @@ final class RunningBooks {
     /** The try that stands for it now. */
     String id = "";
 
+    final List<String> earlierTries = new ArrayList<>();
     long amount;
     PaymentOutcome outcome = PAID;
     long back;
@@ -175,10 +176,13 @@ final class RunningBooks {
   private void payNaming(Wage wage) {
     boolean inDollars = dice.nextInt(6) == 0;
     long amount = dice.nextBoolean() && wage.rest() > 0 ? wage.rest() : dice.nextLong(1, 300);
-    String id = logged(Kind.PAY, amount, inDollars ? "USD" : "EUR", wage.id, null);
+    boolean namesAnEarlierTry = !wage.earlierTries.isEmpty() && dice.nextInt(3) == 0;
+    String named =
+        namesAnEarlierTry ? wage.earlierTries.get(dice.nextInt(wage.earlierTries.size())) : wage.id;
+    String id = logged(Kind.PAY, amount, inDollars ? "USD" : "EUR", named, null);
     log.change(id, AT_BANK, 0);
     long worth = !wage.everFailed ? 0 : inDollars ? wage.amount : amount;
-    long settles = wage.outcome == PAID ? Math.min(worth, wage.rest()) : 0;
+    long settles = wage.outcome == PAID && !namesAnEarlierTry ? Math.min(worth, wage.rest()) : 0;
     wage.underWay = worth;
     wage.ending =
         () -> {
@@ -200,12 +204,14 @@ final class RunningBooks {
     wage.ending =
         () -> {
           PaymentOutcome outcome = anyEnd();
+          String replaced = wage.id;
           wage.id = id;
           wage.isReissued = false;
           if (outcome == CANCELLED && wage.outcome != CANCELLED) {
             log.change(id, CANCELLED, 0);
             wage.outcome = REJECTED;
           } else {
+            wage.earlierTries.add(replaced);
             wage.amount = amount;
             wage.madeUp = 0;
             wage.unclear = 0;

@@ -197,16 +197,45 @@ class WorkListsTest {
     assertThat(brief(open(store), OpenList.OWED, NOW)).containsExactly("wage 30 30 30 by [rest]");
   }
 
-  /** Expected to fail: every payment that names an earlier try is taken to have been judged. */
   @Test
   void aPaymentThatNamesTheFirstTryAfterItsReissueFailedMayBeTheWage() {
     pay("wage", 100, REJECTED);
     reissue("again", "wage", 100, REJECTED);
     follow("by-hand", Kind.PAY, "wage", 100, PAID);
-    List<String> owed = brief(open(store), OpenList.OWED, NOW);
+    long paid = moment();
+    reissue("third", "again", 100, REJECTED);
+    WorkLists lists = open(store);
 
-    assertThatThrownBy(() -> assertThat(owed).containsExactly("again 100 100 100 by [by-hand]"))
-        .isInstanceOf(AssertionError.class);
+    assertThat(brief(lists, OpenList.OWED, paid)).containsExactly("again 100 100 100 by [by-hand]");
+    assertThat(brief(lists, OpenList.OWED, NOW)).as("judged since").containsExactly("third 100 0");
+  }
+
+  @Test
+  void soMayOneThatWasLoggedWhileTheReissueWasUnderWayButNoTipWhileItStoodPaid() {
+    pay("wage", 100, REJECTED);
+    reissue("again", "wage", 100, AT_BANK);
+    follow("by-hand", Kind.PAY, "wage", 40, PAID);
+    change("again", PAID);
+    follow("tip", Kind.PAY, "wage", 5, PAID);
+    change("again", PAID, 60);
+    long partly = moment();
+    follow("rest", Kind.PAY, "wage", 10, PAID);
+    change("again", RETURNED);
+    WorkLists lists = open(store);
+
+    assertThat(brief(lists, OpenList.OWED, partly)).containsExactly("again 60 40 40 by [by-hand]");
+    assertThat(brief(lists, OpenList.OWED, NOW))
+        .containsExactly("again 100 50 50 by [by-hand, rest]");
+  }
+
+  @Test
+  void aPaymentThatNamesAnEarlierTryAtAReleaseMayBeWhatIsHeldAgain() {
+    log(decision("hold", Kind.HOLD, 60, "EUR", null, null), RECORDED);
+    follow("free", Kind.RELEASE, "hold", 60, REJECTED);
+    log(decision("again", Kind.RELEASE, 60, "EUR", "hold", "free"), REJECTED);
+    follow("by-hand", Kind.PAY, "free", 60, PAID);
+
+    assertThat(brief(open(store), OpenList.HOLDS, NOW)).containsExactly("hold 60 60 60 by [by-hand]");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.tallyway.ledgerapi;
 
+import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
@@ -28,6 +29,8 @@ import org.tallyway.runtime.json.JsonValue;
  *     person's word
  * @param unlessUndone whether it is to be ignored if a return of that payment was ever undone
  * @param listing present if a gateway has it from the bank's list of returns
+ * @param turn present if the bank's words on this payment have an order, in which a later one has a
+ *     higher number. Only a whole return or an undo has it, and release 0.5.0 takes none.
  */
 public record Return(
     SlotId slot,
@@ -35,7 +38,8 @@ public record Return(
     String bankCode,
     String bank,
     boolean unlessUndone,
-    Optional<Listing> listing)
+    Optional<Listing> listing,
+    OptionalLong turn)
     implements Wire {
   public static final Extent WHOLE = new Whole();
   public static final Extent UNDO = new Undo();
@@ -126,7 +130,9 @@ public record Return(
     /** Stands before one of the others. */
     UNLESS_UNDONE,
     /** Stands first, with a {@link Listing}. */
-    LISTED
+    LISTED,
+    /** Stands first instead, with a turn. */
+    IN_TURN
   }
 
   private static final String RETURNED = "returned";
@@ -135,6 +141,20 @@ public record Return(
 
   public Return {
     bankCode = Grounds.codeOf(bankCode);
+    require(
+        turn.isEmpty()
+            || !(bank.isEmpty() || extent instanceof Part || unlessUndone || listing.isPresent()),
+        "only a bank's own word on a whole payment has a turn");
+  }
+
+  public Return(
+      SlotId slot,
+      Extent extent,
+      String bankCode,
+      String bank,
+      boolean unlessUndone,
+      Optional<Listing> listing) {
+    this(slot, extent, bankCode, bank, unlessUndone, listing, OptionalLong.empty());
   }
 
   public Return(SlotId slot, Extent extent, String bankCode, String bank, boolean unlessUndone) {
@@ -160,9 +180,15 @@ public record Return(
     return new Return(slot, extent, "", "", true);
   }
 
+  /** A bank's word that stands until one of a later turn comes, in whatever order they arrive. */
+  public static Return inTurn(SlotId slot, Extent extent, String bankCode, String bank, long turn) {
+    return new Return(slot, extent, bankCode, bank, false, Optional.empty(), OptionalLong.of(turn));
+  }
+
   @Override
   public void encode(Encoder out) {
     out.put(slot);
+    turn.ifPresent(its -> out.choice(Tag.IN_TURN).number(its));
     listing.ifPresent(its -> out.choice(Tag.LISTED).put(its));
     if (unlessUndone) {
       out.choice(Tag.UNLESS_UNDONE);
@@ -179,14 +205,18 @@ public record Return(
     SlotId slot = SlotId.decode(in);
     Tag first = in.choice(Tag.values());
     Optional<Listing> listing = Optional.empty();
+    OptionalLong turn = OptionalLong.empty();
     if (first == Tag.LISTED) {
       listing = Optional.of(Listing.decode(in));
+      first = in.choice(Tag.values());
+    } else if (first == Tag.IN_TURN) {
+      turn = OptionalLong.of(in.number());
       first = in.choice(Tag.values());
     }
     return new Return(
         slot,
         switch (first == Tag.UNLESS_UNDONE ? in.choice(Tag.values()) : first) {
-          case UNLESS_UNDONE, LISTED -> throw new InvalidException("a return has no extent");
+          case UNLESS_UNDONE, LISTED, IN_TURN -> throw new InvalidException("a return has no extent");
           case UNDO -> UNDO;
           case WHOLE -> WHOLE;
           case PART -> Part.decode(in);
@@ -194,7 +224,8 @@ public record Return(
         in.text(PaymentReport.MAX_CODE_BYTES),
         in.text(Genesis.MAX_NAME_BYTES),
         first == Tag.UNLESS_UNDONE,
-        listing);
+        listing,
+        turn);
   }
 
   /** The body of {@code POST /v1/returns/LANE/SLOT}. */

@@ -566,4 +566,45 @@ class ReturnsTest {
     assertThat(List.of(record(whole), record(part))).containsOnly(PaymentReport.of(PAID));
     assertThat(record(new Return(SLOT, true)).outcome()).isEqualTo(RETURNED);
   }
+
+  @Test
+  void aBanksLastTurnStandsInWhateverOrderItsWordsCome() {
+    for (int seed = 0; seed < 100; seed++) {
+      var random = new Random(seed);
+      var slot = new SlotId(0, seed);
+      end(slot, Settlement.Ending.EXECUTED);
+      int turns = 1 + random.nextInt(5);
+      var words = new ArrayList<>(List.of(new Return(slot, Return.WHOLE, "AC04", "bank-0")));
+      for (int turn = 1; turn <= turns; turn++) {
+        words.addAll(Collections.nCopies(2, inTurn(slot, turn % 2 == 1, turn)));
+      }
+      Collections.shuffle(words, random);
+      PaymentOutcome outcome = PAID;
+      for (Return word : words) {
+        outcome = record(word).outcome();
+        if (random.nextInt(4) == 0) {
+          reopen();
+        }
+      }
+      assertThat(outcome).as("seed " + seed).isEqualTo(turns % 2 == 1 ? RETURNED : PAID);
+    }
+  }
+
+  @Test
+  void aPersonOverrulesABanksTurnUntilItsNextAndTheBankTakesBackOnlyItsOwnReturn() {
+    end(SLOT, Settlement.Ending.EXECUTED);
+    record(inTurn(SLOT, true, 10));
+    record(new Return(SLOT, false));
+    assertThat(record(inTurn(SLOT, true, 10)).outcome()).isEqualTo(PAID);
+    assertThat(record(inTurn(SLOT, true, 12)).outcome()).isEqualTo(RETURNED);
+    assertThat(record(inTurn(SLOT, false, 13)).outcome()).isEqualTo(PAID);
+
+    record(new Return(SLOT, true));
+
+    assertThat(record(inTurn(SLOT, false, 15)).outcome()).isEqualTo(RETURNED);
+  }
+
+  private static Return inTurn(SlotId slot, boolean isReturn, long turn) {
+    return Return.inTurn(slot, isReturn ? Return.WHOLE : Return.UNDO, "", "bank-0", turn);
+  }
 }

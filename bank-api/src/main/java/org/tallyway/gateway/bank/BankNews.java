@@ -26,6 +26,17 @@ public interface BankNews {
   void returned(String reference, Return.Extent extent, String code, Runnable heard);
 
   /**
+   * The same for a whole return or its undo, from a bank whose words have an order. Call it only
+   * once the upgrade to 0.6.0 is finished.
+   *
+   * @param turn higher for a later word on that payment
+   */
+  default void returnedInTurn(
+      String reference, Return.Extent extent, String code, long turn, Runnable heard) {
+    returned(reference, extent, code, heard);
+  }
+
+  /**
    * Call it before answering {@code EXECUTED} for a payment of which some has come back already, so
    * that the ledger records both at once. Tell that by {@link #returned} too.
    */

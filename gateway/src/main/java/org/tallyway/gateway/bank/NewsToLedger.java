@@ -38,6 +38,12 @@ public record NewsToLedger(
   }
 
   @Override
+  public void returnedInTurn(
+      String reference, Return.Extent extent, String code, long turn, Runnable heard) {
+    tell(reference, slot -> Return.inTurn(slot, extent, code, bank, turn), heard);
+  }
+
+  @Override
   public void foundReturned(String reference, Return.Extent extent, String code) {
     slotOf(reference).ifPresent(slot -> rejections.add(new Return(slot, extent, code, bank)));
   }

@@ -92,6 +92,20 @@ public final class CheckedParts implements BankNews {
   }
 
   @Override
+  public void returnedInTurn(
+      String reference, Return.Extent extent, String code, long turn, Runnable heard) {
+    ledger.returnedInTurn(reference, extent, code, turn, heard);
+  }
+
+  /** A part cannot go with its execution, since its amount must be checked first. */
+  @Override
+  public void foundReturned(String reference, Return.Extent extent, String code) {
+    if (extent instanceof Return.Whole) {
+      ledger.foundReturned(reference, extent, code);
+    }
+  }
+
+  @Override
   public void listed(
       Item item, Return.Extent extent, String code, Return.Listing listing, Runnable heard) {
     passOn(item, extent, () -> ledger.listed(item, extent, code, listing, heard), heard);

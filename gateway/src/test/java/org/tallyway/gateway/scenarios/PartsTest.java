@@ -299,11 +299,26 @@ class PartsTest {
     assertThat(news.concerns()).isEmpty();
   }
 
+  @Test
+  void aWholeReturnThatALookUpFindsGoesWithItsExecutionAndAnUncheckedPartDoesNot() {
+    var kept = new RecentRejections();
+
+    news(kept).foundReturned(item(0).reference(), new Return.Part(Return.Source.BANK, "", 1, 2), "");
+    assertThat(kept.returnOf(slot)).isNull();
+
+    news(kept).foundReturned(item(0).reference(), Return.WHOLE, "AC04");
+    assertThat(kept.returnOf(slot)).isEqualTo(new Return(slot, Return.WHOLE, "AC04", "bank-0"));
+  }
+
   private CheckedParts news() {
+    return news(new RecentRejections());
+  }
+
+  private CheckedParts news(RecentRejections kept) {
     World world = side.gateway(0).world();
     return new CheckedParts(
         new NewsToLedger(
-            "bank-0", world.loop(), world.ledger(), world.genesis(), new RecentRejections()),
+            "bank-0", world.loop(), world.ledger(), world.genesis(), kept),
         CompletableFuture.completedFuture(new AmountCheck(world, logKeys)));
   }
 

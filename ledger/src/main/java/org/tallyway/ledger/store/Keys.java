@@ -86,6 +86,8 @@ enum Keys {
   RETURNS('s'),
   /** A slot's {@link ListedWords}. */
   LISTED_WORDS('S'),
+  /** See {@link BankTurns}. */
+  BANK_TURN('N'),
   /** See {@link UnsureReturns}. */
   UNSURE_RETURN('U'),
   /** The generation in which a slot's return was last recorded, if that is not the first. */

@@ -54,6 +54,7 @@ public final class Returns {
   private final LastWords lastWords;
   private final UnnumberedReturns unnumbered;
   private final UnsureReturns unsure;
+  private final BankTurns turns;
   private final Map<Run, Map<Integer, MoneyBack>> unwritten = new TreeMap<>();
   private final Map<Integer, List<Change>> unwrittenChanges = new TreeMap<>();
   private final Map<SlotId, Long> unwrittenGenerations = new TreeMap<>();
@@ -73,6 +74,7 @@ public final class Returns {
     this.history = history;
     unnumbered = new UnnumberedReturns(store);
     unsure = new UnsureReturns(store);
+    turns = new BankTurns(store);
     byte[] last = store.get(Keys.LAST_RETURN_CHANGE.first());
     lastNumber = last == null ? 0 : Decoder.parse(last, Decoder::number);
   }
@@ -102,10 +104,13 @@ public final class Returns {
     }
     Map<Integer, MoneyBack> run = in(slot.run());
     MoneyBack before = run.getOrDefault(slot.offset(), MoneyBack.NONE);
+    if (!turns.admit(word, before)) {
+      return;
+    }
     boolean mayBeNew =
         word.listing().stream().anyMatch(its -> !heard(slot, before).isRepeat(word, its));
     Optional<ListedWords> listedBefore = listedOf(slot);
-    MoneyBack after = before.after(word, hearAsNew(word, before));
+    MoneyBack after = before.after(word, hearAsNew(word, before) || word.turn().isPresent());
     // Gateways repeat a bank's word for ever, and a statement can be read again.
     boolean isRepeated = !word.bank().isEmpty() || word.unlessUndone();
     if (!isRepeated || !after.equals(before) || !listedOf(slot).equals(listedBefore)) {
@@ -395,6 +400,7 @@ public final class Returns {
   void writeTo(Batch batch) {
     unnumbered.writeTo(batch);
     unsure.writeTo(batch);
+    turns.writeTo(batch);
     unwritten.forEach(
         (run, all) -> {
           var out = new Encoder().u8(Wire.VERSION).number(all.size());

@@ -1,5 +1,9 @@
 package org.tallyway.gateway.bank.iso;
 
+import java.util.Set;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.Collection;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -22,9 +26,6 @@ import org.tallyway.spend.Settlement.Ending;
 final class Disputes {
   private static final System.Logger LOG = System.getLogger(Disputes.class.getName());
 
-  /** Follows the reference of a payment whose return the bank has taken back. */
-  static final String TAKEN_BACK = ".undo";
-
   private static final String DAMAGED = "-damaged.txt";
   private static final String UNRECORDED = "-unrecorded.txt";
 
@@ -40,9 +41,32 @@ final class Disputes {
     lateExecutions = new Backlog(directory.resolve("records/late-executions"));
   }
 
-  /** The codes of payments that came back, by reference. See also {@link #TAKEN_BACK}. */
-  Backlog returns() {
-    return returns;
+  /**
+   * Forgets the words that the ledger has heard, and gives the next few with their codes. A word
+   * waits for a late execution of its payment, without which the ledger would pass over it.
+   */
+  Map<ReturnWord, String> returnsBut(Collection<ReturnWord> heard) throws IOException {
+    for (ReturnWord word : heard) {
+      returns.remove(word.name());
+    }
+    var codes = new LinkedHashMap<ReturnWord, String>();
+    returns
+        .next()
+        .forEach((name, code) -> ReturnWord.named(name).ifPresent(word -> codes.put(word, code)));
+    if (!codes.isEmpty()) {
+      Set<String> notYetPaid =
+          LateWord.named(lateExecutions.names()).stream()
+              .filter(LateWord::settled)
+              .map(late -> late.attempt().reference())
+              .collect(Collectors.toSet());
+      codes.keySet().removeIf(word -> notYetPaid.contains(word.reference()));
+    }
+    return codes;
+  }
+
+  /** Durably keeps a return or its undo until the ledger has heard it. */
+  void keepForLedger(Turn turn, Attempt attempt) throws IOException {
+    returns.add(turn.wordOn(attempt).name(), turn.codeFor(attempt));
   }
 
   /**
@@ -80,17 +104,28 @@ final class Disputes {
         isNews |= !isRepeat && latest.callsUnpaid() && ruled.equals(Optional.of(Ending.EXECUTED));
         // Reports can come out of order, so one that only repeats an older word is left to a
         // person, unless it names the transfer and its time shows that it is the bank's last.
-        boolean isLast =
-            before.precede(newest, attempt)
-                && (latest.isSentBack() || latest.words().contains(StatusReport.Word.SETTLED));
-        boolean isNewTurn = reverses && (isLast || before.lackWordingOf(newest, attempt));
-        if (latest.addsTo(earlier) || isNewTurn) {
-          isNews = true;
-          if (listed && !all.outdate(newest, attempt)) {
-            keepForLedger(attempt, newest.codeOf(attempt), latest, said, ruled);
-            if (isNewTurn && takesBackReturn(latest, attempt, before)) {
-              returns.remove(attempt.reference());
-              returns.add(attempt.reference() + TAKEN_BACK, "");
+        boolean isLast = before.precede(newest, attempt) && latest.isSettledByName();
+        boolean isNewWord =
+            latest.addsTo(earlier)
+                || (reverses && (isLast || newest.isWordedUnlike(before.reports(), attempt)));
+        Optional<Turn> was = Turn.last(before, attempt);
+        Optional<Turn> last = Turn.last(all, attempt);
+        Optional<Turn> newTurn =
+            last.filter(turn -> was.isEmpty() || turn.number() > was.get().number());
+        isNews |= isNewWord || newTurn.isPresent();
+        if (listed) {
+          boolean settles =
+              newTurn.isPresent()
+                  || (isNewWord && latest.isSettlement(said) && !latest.hasRejection());
+          boolean calledUnpaid =
+              said.hasFault() || ruled.filter(ruling -> ruling != Ending.EXECUTED).isPresent();
+          if (settles && calledUnpaid && last.filter(Turn::isReturn).isEmpty()) {
+            lateExecutions.add(new LateWord(attempt, true).name(), "");
+          }
+          if (newTurn.isPresent() && concernsLedger(newTurn.get(), attempt, all, ruled)) {
+            keepForLedger(newTurn.get(), attempt);
+            if (was.isPresent() && was.get().isReturn() != newTurn.get().isReturn()) {
+              returns.remove(was.get().wordOn(attempt).name());
             }
           }
         }
@@ -158,12 +193,15 @@ final class Disputes {
         .orElseGet(() -> said.outcome().equals(Optional.of(BankAnswer.REJECTED)));
   }
 
-  private static boolean takesBackReturn(
-      TransferReports latest, Attempt attempt, FileReports before) {
-    return latest.words().contains(StatusReport.Word.SETTLED)
-        && !latest.callsUnpaid()
-        && before.on(attempt).hasSettlement()
-        && before.lastWordOn(attempt).filter(TransferReports::isSentBack).isPresent();
+  private static boolean concernsLedger(
+      Turn turn, Attempt attempt, FileReports all, Optional<Ending> ruled) {
+    if (turn.isReturn()) {
+      // Once an attempt is released, it may be another that the ledger has as executed.
+      return !ruled.equals(Optional.of(Ending.RELEASED));
+    }
+    // Only what has counted as paid can have been recorded as returned.
+    return turn.followsAnother()
+        && (all.settlementsOf(attempt).size() > 1 || ruled.equals(Optional.of(Ending.EXECUTED)));
   }
 
   private static boolean reverses(TransferReports latest, Optional<TransferReports> last) {
@@ -172,24 +210,6 @@ final class Disputes {
                 (latest.hasSettlement() && its.callsUnpaid())
                     || (latest.callsUnpaid() && its.hasSettlement()))
         .isPresent();
-  }
-
-  private void keepForLedger(
-      Attempt attempt,
-      String code,
-      TransferReports latest,
-      TransferReports said,
-      Optional<Ending> ruled)
-      throws IOException {
-    // Once an attempt is released, it may be another that the ledger has as executed.
-    if (latest.isSentBack() && !ruled.equals(Optional.of(Ending.RELEASED))) {
-      returns.add(attempt.reference(), code);
-    }
-    boolean calledUnpaid =
-        said.hasFault() || ruled.filter(ruling -> ruling != Ending.EXECUTED).isPresent();
-    if (calledUnpaid && latest.isSettlement(said) && !latest.hasRejection()) {
-      lateExecutions.add(new LateWord(attempt, true).name(), "");
-    }
   }
 
   /** For contradictions that the file's own note, which is written afresh, would not list. */

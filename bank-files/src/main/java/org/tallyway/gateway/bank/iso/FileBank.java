@@ -21,7 +21,6 @@ import org.tallyway.gateway.bank.BankNews;
 import org.tallyway.gateway.bank.RulingOn;
 import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.ledgerapi.Enrolment;
-import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.runtime.Loop;
@@ -54,7 +53,7 @@ public final class FileBank implements Bank {
   private final Executor worker;
   private final FileExchange exchange;
   private final Supplier<OptionalLong> boardUtcMillis;
-  private final List<String> heardReturns = new ArrayList<>();
+  private final List<ReturnWord> heardReturns = new ArrayList<>();
   private final Conveyor<Asked> rulings;
   private int queued;
   private long collectedAt;
@@ -112,22 +111,16 @@ public final class FileBank implements Bank {
     loop.schedule(
         RETURNS_PAUSE,
         () -> {
-          List<String> heard = List.copyOf(heardReturns);
+          List<ReturnWord> heard = List.copyOf(heardReturns);
           heardReturns.clear();
           offLoop(
               _ -> {
                 exchange.tellOfLateExecutions();
                 return exchange.returnsBut(heard);
               },
-              Map.<String, String>of(),
+              Map.<ReturnWord, String>of(),
               codes -> {
-                codes.forEach(
-                    (each, code) ->
-                        listener.returned(
-                            each.replace(Disputes.TAKEN_BACK, ""),
-                            each.endsWith(Disputes.TAKEN_BACK) ? Return.UNDO : Return.WHOLE,
-                            code,
-                            () -> heardReturns.add(each)));
+                codes.forEach((word, code) -> word.tell(listener, code, () -> heardReturns.add(word)));
                 startTellingOfReturns(listener);
               });
         });

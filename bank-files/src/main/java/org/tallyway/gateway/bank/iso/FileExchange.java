@@ -1,5 +1,7 @@
 package org.tallyway.gateway.bank.iso;
 
+import org.tallyway.ledgerapi.Return;
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -337,14 +339,11 @@ public final class FileExchange {
     }
   }
 
-  /** Forgets the returns that the ledger has heard of, and gives others' codes by reference. */
-  Map<String, String> returnsBut(List<String> heard) {
+  /** Forgets the returns that the ledger has heard of, and gives others with their codes. */
+  Map<ReturnWord, String> returnsBut(Collection<ReturnWord> heard) {
     try {
       if (isUsable()) {
-        for (String reference : heard) {
-          disputes.returns().remove(reference);
-        }
-        return disputes.returns().next();
+        return disputes.returnsBut(heard);
       }
     } catch (IOException failure) {
       warnOf(failure);
@@ -455,6 +454,9 @@ public final class FileExchange {
     try {
       Tracing.Trace trace = tracing.of(attempt, fence);
       BankAnswer answer = trace.answer();
+      if (answer == BankAnswer.DISPUTED && trace.soleFileWithReports().isPresent()) {
+        answer = answerByTimes(attempt, trace.soleFileWithReports().get());
+      }
       if (namesOldFiles && trace.files().size() > 1 && answer.word().ending() == null) {
         namesOldFiles = outbox.nameIfOld(trace.files().getLast());
       }
@@ -469,6 +471,20 @@ public final class FileExchange {
       warnOf(failure);
       return BankAnswer.UNKNOWN;
     }
+  }
+
+  /** Reports that are read together give what they would give one at a time. */
+  private BankAnswer answerByTimes(Attempt attempt, FileReports file) throws IOException {
+    Turn last = file.on(attempt).isContradictory() ? Turn.last(file, attempt).orElse(null) : null;
+    if (last == null || records.rulingOn(attempt).isPresent()) {
+      return BankAnswer.DISPUTED;
+    }
+    BankAnswer answer = file.outcomeByTimes(attempt, last).orElse(BankAnswer.DISPUTED);
+    if (answer == BankAnswer.EXECUTED && last.isReturn()) {
+      disputes.keepForLedger(last, attempt);
+      news.foundReturned(attempt.reference(), Return.WHOLE, last.codeFor(attempt));
+    }
+    return answer;
   }
 
   private Tracing tracing() {

@@ -1,5 +1,6 @@
 package org.tallyway.gateway.bank.iso;
 
+import org.tallyway.gateway.bank.BankAnswer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -14,8 +15,8 @@ import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.iso.StatusReport.Word;
 
 /**
- * The reports on one file, read together. Their order can withhold a rejection, and decides no
- * other outcome.
+ * The reports on one file, read together. The order of filing counts only where their own times do
+ * not tell.
  */
 final class FileReports {
   private final String messageId;
@@ -79,6 +80,11 @@ final class FileReports {
 
   List<StatusReport> reports() {
     return reports;
+  }
+
+  /** The same without copies. */
+  List<StatusReport> distinct() {
+    return distinct;
   }
 
   List<Path> damaged() {
@@ -181,24 +187,38 @@ final class FileReports {
         .reduce((last, next) -> next.isOlderThan(last) ? last : next);
   }
 
-  /**
-   * Whether the bank's own times show that it has since sent back what one settles, or the reverse.
-   */
-  boolean outdate(StatusReport older, Attempt attempt) {
-    boolean settles = in(older, attempt).hasSettlement();
-    return reports.stream()
-        .filter(
-            report ->
-                settles
-                    ? in(report, attempt).isSentBack()
-                    : in(report, attempt).words().contains(Word.SETTLED))
-        .anyMatch(older::isOlderThan);
+  /** The reports that settle a transfer or its file, each once. */
+  List<StatusReport> settlementsOf(Attempt attempt) {
+    return distinct.stream().filter(report -> in(report, attempt).hasSettlement()).toList();
   }
 
-  /** Whether a further report gives a transfer a status or code that none of these has. */
-  boolean lackWordingOf(StatusReport further, Attempt attempt) {
-    List<String> had = reports.stream().flatMap(report -> report.wordingsOn(attempt)).toList();
-    return further.wordingsOn(attempt).anyMatch(wording -> !had.contains(wording));
+  /**
+   * How a transfer ended that these reports both settle and reject, if the bank's own times leave
+   * no doubt. One that was settled and then sent back counts as executed.
+   */
+  Optional<BankAnswer> outcomeByTimes(Attempt attempt, Turn last) {
+    if (!last.isReturn()) {
+      return Optional.of(BankAnswer.EXECUTED)
+          .filter(
+              _ ->
+                  distinct.stream()
+                      .filter(report -> in(report, attempt).callsUnpaid())
+                      .allMatch(last::outlasts));
+    }
+    boolean namedSettlementsAreOlder =
+        distinct.stream()
+            .filter(report -> in(report, attempt).words().contains(Word.SETTLED))
+            .allMatch(last::outlasts);
+    if (!namedSettlementsAreOlder || on(attempt).isTakenBack()) {
+      return Optional.empty();
+    }
+    List<StatusReport> settlements = settlementsOf(attempt);
+    if (settlements.stream().anyMatch(last::outlasts)) {
+      return Optional.of(BankAnswer.EXECUTED);
+    }
+    // A later word on the whole file is about the rest of it.
+    return Optional.of(BankAnswer.REJECTED)
+        .filter(_ -> settlements.stream().allMatch(last.reports().getLast()::isOlderThan));
   }
 
   private Set<Word> wordsOn(Attempt attempt) {

@@ -1,5 +1,7 @@
 package org.tallyway.gateway.bank.iso;
 
+import javax.xml.datatype.XMLGregorianCalendar;
+import java.time.Instant;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.io.ByteArrayInputStream;
@@ -64,6 +66,7 @@ final class StatusReport {
   private static final String GROUP = "/Document/CstmrPmtStsRpt/OrgnlGrpInfAndSts";
   private static final String BATCH = "/Document/CstmrPmtStsRpt/OrgnlPmtInfAndSts";
   private static final String ITEM = BATCH + "/TxInfAndSts";
+  private static final long LATEST_MILLIS = Instant.parse("9999-12-31T00:00:00Z").toEpochMilli();
   private static final String REJECTED = "RJCT";
   private static final String CANCELLED = "CANC";
   private static final String PARTLY_ACCEPTED = "PART";
@@ -166,6 +169,20 @@ final class StatusReport {
           == DatatypeConstants.LESSER;
     } catch (IllegalArgumentException noTime) {
       return false;
+    }
+  }
+
+  /** When the bank made it, or zero if it does not say. A time with no zone is taken as UTC. */
+  long utcMillis() {
+    try {
+      XMLGregorianCalendar made =
+          DatatypeFactory.newDefaultInstance().newXMLGregorianCalendar(created);
+      if (made.getTimezone() == DatatypeConstants.FIELD_UNDEFINED) {
+        made.setTimezone(0);
+      }
+      return Math.clamp(made.toGregorianCalendar().getTimeInMillis(), 0, LATEST_MILLIS);
+    } catch (IllegalArgumentException noTime) {
+      return 0;
     }
   }
 
@@ -288,8 +305,13 @@ final class StatusReport {
         .orElse(ofWhole.code());
   }
 
-  /** Each status and code that it gives a transfer by name. */
-  Stream<String> wordingsOn(Attempt attempt) {
+  /** Whether it gives a transfer a status or code that none of the others does. */
+  boolean isWordedUnlike(List<StatusReport> others, Attempt attempt) {
+    List<String> had = others.stream().flatMap(report -> report.wordingsOn(attempt)).toList();
+    return wordingsOn(attempt).anyMatch(wording -> !had.contains(wording));
+  }
+
+  private Stream<String> wordingsOn(Attempt attempt) {
     return itemsOf(attempt).map(said -> said.status + " " + said.reasons.code());
   }
 

@@ -39,6 +39,15 @@ final class Tracing {
               said.hasRejection() || said.hasSettlement() ? BankAnswer.DISPUTED : unlessReported);
     }
 
+    /** The file that has all reports on it, if none is damaged. */
+    Optional<FileReports> soleFileWithReports() {
+      List<FileReports> reported =
+          files.stream().filter(file -> !file.reports().isEmpty()).toList();
+      return reported.size() == 1 && files.stream().allMatch(file -> file.damaged().isEmpty())
+          ? Optional.of(reported.getFirst())
+          : Optional.empty();
+    }
+
     /** Whether it went in a file of which the bank has said nothing at all. */
     boolean isUnheardOf() {
       return unlessReported != BankAnswer.NOT_SEEN

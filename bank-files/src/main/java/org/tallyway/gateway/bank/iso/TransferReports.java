@@ -53,7 +53,11 @@ record TransferReports(Set<Word> words) {
     return isSettlement(this);
   }
 
-  /** The same, of one report among all. */
+  boolean isSettledByName() {
+    return words.contains(Word.SETTLED) && !callsUnpaid();
+  }
+
+  /** Like {@link #isSettled}, of one report among all. */
   boolean isSettlement(TransferReports all) {
     return words.contains(Word.SETTLED)
         || (hasSettlement() && !all.words.contains(Word.SINGLED_OUT));

@@ -1,5 +1,7 @@
 package org.tallyway.gateway.bank.iso;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -61,6 +63,15 @@ final class BankSite {
   static List<BankAnswer> ask(FileExchange gateway, int... slots) {
     gateway.collectReports();
     return gateway.enquire(Arrays.stream(slots).mapToObj(BankSite::attempt).toList(), true);
+  }
+
+  /** The codes that the ledger is to hear, by reference and with ".undo" for an undo. */
+  static Map<String, String> returnsAt(FileExchange gateway) {
+    var codes = new LinkedHashMap<String, String>();
+    gateway
+        .returnsBut(List.of())
+        .forEach((word, code) -> codes.put(word.name().replaceFirst("\\.turn[0-9]+", ""), code));
+    return codes;
   }
 
   static List<String> referencesIn(List<String> files) {

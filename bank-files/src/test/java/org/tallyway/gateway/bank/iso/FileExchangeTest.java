@@ -363,9 +363,9 @@ class FileExchangeTest {
     sender.collectReports();
     assertThat(sender.openDisputes()).isEqualTo(notes);
     boolean cameBack = first.equals("ACSC") && second.equals("RJCT AC04");
-    assertThat(sender.returnsBut(List.of()))
+    assertThat(BankSite.returnsAt(sender))
         .isEqualTo(cameBack ? Map.of("TW3FA91C-0-1", "AC04") : Map.of());
-    assertThat(other.returnsBut(List.of("TW3FA91C-0-1"))).isEmpty();
+    assertThat(other.returnsBut(sender.returnsBut(List.of()).keySet())).isEmpty();
     if (notes > 0) {
       Path note =
           directory.resolve("attention/" + Iso20022.texts(file, "MsgId").getFirst() + ".txt");

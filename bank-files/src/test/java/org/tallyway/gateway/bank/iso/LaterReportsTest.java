@@ -323,8 +323,9 @@ class LaterReportsTest {
     site.report(gateway, file, "", "1 " + second);
 
     site.report(gateway, file, "", "1 " + third, "2 ACSP");
+    gateway.tellOfLateExecutions();
 
-    assertThat(String.join(" ", gateway.returnsBut(List.of()).keySet())).isEqualTo(told);
+    assertThat(String.join(" ", BankSite.returnsAt(gateway).keySet())).isEqualTo(told);
   }
 
   @ParameterizedTest
@@ -338,7 +339,7 @@ class LaterReportsTest {
       throws IOException {
     reportInTurn(hoursAndWords);
 
-    assertThat(String.join(" ", gateway.returnsBut(List.of()).keySet())).isEqualTo(returned);
+    assertThat(String.join(" ", BankSite.returnsAt(gateway).keySet())).isEqualTo(returned);
     assertThat(site.register.executedLate).isEmpty();
     assertThat(gateway.openDisputes()).isOne();
   }
@@ -354,7 +355,7 @@ class LaterReportsTest {
       String hoursAndWords, String returned) throws IOException {
     reportInTurn(hoursAndWords);
 
-    assertThat(String.join(" ", gateway.returnsBut(List.of()).keySet())).isEqualTo(returned);
+    assertThat(String.join(" ", BankSite.returnsAt(gateway).keySet())).isEqualTo(returned);
   }
 
   @Test

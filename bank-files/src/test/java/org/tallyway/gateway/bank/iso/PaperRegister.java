@@ -21,6 +21,10 @@ final class PaperRegister implements Register {
   final Set<Attempt> recalled = new HashSet<>();
   final Set<Attempt> cancelled = new HashSet<>();
   private final Set<Attempt> barred = new HashSet<>();
+
+  /** The ledger takes no late word on these. */
+  final Set<Attempt> stillHeld = new HashSet<>();
+
   boolean silent;
   boolean frozen;
   boolean awaitsRetelling;
@@ -110,8 +114,10 @@ final class PaperRegister implements Register {
 
   @Override
   public Set<LateWord> executeLate(List<LateWord> words) {
-    words.forEach(word -> (word.settled() ? executedLate : acceptedLate).add(word.attempt()));
-    return Set.copyOf(words);
+    List<LateWord> heard =
+        words.stream().filter(word -> !stillHeld.contains(word.attempt())).toList();
+    heard.forEach(word -> (word.settled() ? executedLate : acceptedLate).add(word.attempt()));
+    return Set.copyOf(heard);
   }
 
   @Override

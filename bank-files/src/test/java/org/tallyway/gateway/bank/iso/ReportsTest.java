@@ -187,7 +187,7 @@ class ReportsTest {
     String file = site.send(gateway, 1);
     rule(gateway, new Attempt(attempt(1).reference(), 0), Ending.EXECUTED, false);
     site.report(gateway, file, "", "1 RJCT AC04");
-    assertThat(gateway.returnsBut(List.of())).containsOnlyKeys(attempt(1).reference());
+    assertThat(BankSite.returnsAt(gateway)).containsOnlyKeys(attempt(1).reference());
   }
 
   @Test

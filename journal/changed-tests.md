@@ -403,3 +403,9 @@ A first version sent no request until the bar was answered. An independent reade
 ## `PayoutsTest` lets a worker's last hold outlast the command
 
 Its new test of linked rows demanded `executed` for all 160. At a load average of 300, the last holds, which wait for two audits, were still `pending`. Those 40 may now be, and must then be executed within two minutes with no repeat. That eases the time, and not the order, which is what it tests.
+
+## A file bank's words have turns
+
+`returnsBut` now gives words whose names hold a turn, so three tests read it through `BankSite.returnsAt`, which leaves that out. They expect the same.
+`LaterReportsTest.theLedgerHearsOfAThirdWordUnlessItMayBeTheFirstAgain` first lets the ledger hear of the late execution, for which a return now waits.
+`RunningBooks` also draws payments that name an earlier try, which shifts its other draws. Its seeds and assertions are the same.

@@ -779,3 +779,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [fast-clock-at-unfreeze-stops-ageing](fast-clock-at-unfreeze-stops-ageing.md) | One fast clock at an unfreeze switched the age limit off |
 | [json-twin-hides-behind-anothers-id](json-twin-hides-behind-anothers-id.md) | A JSON twin passed behind another worker's id |
 | [make-up-at-a-mirror-stayed-owed](make-up-at-a-mirror-stayed-owed.md) | A part that the old system had made up stayed plainly owed |
+| [second-return-reads-paid](second-return-reads-paid.md) | A file bank's second return was ignored, and the wage read paid |
+| [found-return-never-left-the-gateway](found-return-never-left-the-gateway.md) | The return that was to go with an execution never left a real gateway |
+| [pay-naming-an-earlier-try](pay-naming-an-earlier-try.md) | A wage that was paid by hand stayed plainly owed |

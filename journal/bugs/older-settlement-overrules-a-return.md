@@ -13,6 +13,6 @@ Now a word that names the transfer counts if its time is the latest, however it 
 
 A second tester found that an outdated settlement still lent its name to a later word on the whole file, which is mended too.
 
-**What remains.** After the bank has taken a return back, the ledger ignores its next return, so four words in turn leave an unpaid wage `paid`, with a note. More sequences reach that now, but three words had paid a wage twice, which is worse. A settlement and its return that are read together leave the wage in doubt until a person rules.
+A third found that a bank's second return was lost, and [the rule was then replaced](second-return-reads-paid.md).
 
 **Test.** `LaterReportsTest.aReportThatComesLateOverrulesNoNewerOne`.

@@ -1,12 +1,12 @@
 package org.tallyway.ledgerapi;
 
-import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.tallyway.client.gateway.ReportJson;
 import org.tallyway.protocol.decision.PaymentReport;
@@ -216,7 +216,8 @@ public record Return(
     return new Return(
         slot,
         switch (first == Tag.UNLESS_UNDONE ? in.choice(Tag.values()) : first) {
-          case UNLESS_UNDONE, LISTED, IN_TURN -> throw new InvalidException("a return has no extent");
+          case UNLESS_UNDONE, LISTED, IN_TURN ->
+              throw new InvalidException("a return has no extent");
           case UNDO -> UNDO;
           case WHOLE -> WHOLE;
           case PART -> Part.decode(in);

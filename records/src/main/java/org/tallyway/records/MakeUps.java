@@ -118,7 +118,8 @@ final class MakeUps {
     DatedOutcome seen = wage.stateAt(first.loggedAtMs());
     boolean mayAnswerAnEarlierTry = !nameIt && Standing.of(seen) != Standing.EXECUTED;
     if (!mayAnswerAnEarlierTry
-        && tries.stream().noneMatch(each -> mayAnswer(each, failure) || isMirrored(each, failure))) {
+        && tries.stream()
+            .noneMatch(each -> mayAnswer(each, failure) || isMirrored(each, failure))) {
       return;
     }
     // A reissue of some other payment pays for that one.

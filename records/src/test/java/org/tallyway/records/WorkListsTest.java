@@ -235,7 +235,8 @@ class WorkListsTest {
     log(decision("again", Kind.RELEASE, 60, "EUR", "hold", "free"), REJECTED);
     follow("by-hand", Kind.PAY, "free", 60, PAID);
 
-    assertThat(brief(open(store), OpenList.HOLDS, NOW)).containsExactly("hold 60 60 60 by [by-hand]");
+    assertThat(brief(open(store), OpenList.HOLDS, NOW))
+        .containsExactly("hold 60 60 60 by [by-hand]");
   }
 
   @Test

@@ -303,7 +303,8 @@ class PartsTest {
   void aWholeReturnThatALookUpFindsGoesWithItsExecutionAndAnUncheckedPartDoesNot() {
     var kept = new RecentRejections();
 
-    news(kept).foundReturned(item(0).reference(), new Return.Part(Return.Source.BANK, "", 1, 2), "");
+    news(kept)
+        .foundReturned(item(0).reference(), new Return.Part(Return.Source.BANK, "", 1, 2), "");
     assertThat(kept.returnOf(slot)).isNull();
 
     news(kept).foundReturned(item(0).reference(), Return.WHOLE, "AC04");
@@ -317,8 +318,7 @@ class PartsTest {
   private CheckedParts news(RecentRejections kept) {
     World world = side.gateway(0).world();
     return new CheckedParts(
-        new NewsToLedger(
-            "bank-0", world.loop(), world.ledger(), world.genesis(), kept),
+        new NewsToLedger("bank-0", world.loop(), world.ledger(), world.genesis(), kept),
         CompletableFuture.completedFuture(new AmountCheck(world, logKeys)));
   }
 

@@ -120,7 +120,8 @@ public final class FileBank implements Bank {
               },
               Map.<ReturnWord, String>of(),
               codes -> {
-                codes.forEach((word, code) -> word.tell(listener, code, () -> heardReturns.add(word)));
+                codes.forEach(
+                    (word, code) -> word.tell(listener, code, () -> heardReturns.add(word)));
                 startTellingOfReturns(listener);
               });
         });

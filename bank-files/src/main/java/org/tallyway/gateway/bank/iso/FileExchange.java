@@ -1,7 +1,5 @@
 package org.tallyway.gateway.bank.iso;
 
-import org.tallyway.ledgerapi.Return;
-import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -11,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,6 +27,7 @@ import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.BankNews;
 import org.tallyway.gateway.bank.RulingOn;
 import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.ledgerapi.Return;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.InvalidException;
 

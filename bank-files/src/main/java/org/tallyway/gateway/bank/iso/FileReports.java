@@ -1,6 +1,5 @@
 package org.tallyway.gateway.bank.iso;
 
-import org.tallyway.gateway.bank.BankAnswer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -12,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.BankAnswer;
 import org.tallyway.gateway.bank.iso.StatusReport.Word;
 
 /**

@@ -15,8 +15,7 @@ import org.tallyway.runtime.http.SameRelease;
  */
 record ReturnWord(String reference, boolean isReturn, OptionalLong turn) {
   private static final String TAKEN_BACK = ".undo";
-  private static final Pattern NAME =
-      Pattern.compile("([^.]+)(?:\\.turn([0-9]{1,15}))?(\\.undo)?");
+  private static final Pattern NAME = Pattern.compile("([^.]+)(?:\\.turn([0-9]{1,15}))?(\\.undo)?");
 
   static ReturnWord of(String reference, boolean isReturn, long turn) {
     return new ReturnWord(

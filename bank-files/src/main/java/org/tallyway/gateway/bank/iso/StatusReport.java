@@ -1,10 +1,9 @@
 package org.tallyway.gateway.bank.iso;
 
-import javax.xml.datatype.XMLGregorianCalendar;
-import java.time.Instant;
 import static org.tallyway.protocol.wire.InvalidException.require;
 
 import java.io.ByteArrayInputStream;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -19,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.xml.datatype.DatatypeConstants;
 import javax.xml.datatype.DatatypeFactory;
+import javax.xml.datatype.XMLGregorianCalendar;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.Fault;
 import org.tallyway.protocol.crypto.Hash;

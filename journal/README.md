@@ -274,6 +274,7 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [rounds](rounds.md) | The log runs one round at a time, which saves a quarter of the cores. |
 | [payday](payday.md) | What still made cash-outs wait for a file, stage by stage. |
 | [a-start-side-by-side](a-start-side-by-side.md) | A lane's start against its floor, what now overlaps, and why profiles gain nothing even on spare cores. |
+| [one-cold-leader](one-cold-leader.md) | After a power cut the site that last led bids first, and a far leader stays until the others are warm. |
 | [short-restarts](short-restarts.md) | Where a restart's seconds go, why warm-ups come later, and why the cache has no profiles. |
 | [long-queues](long-queues.md) | A payout does not age while its bank takes those before it, and says when it should leave. |
 | [sharing-a-bank](sharing-a-bank.md) | Who gets a bank's next turn under its rate limit, and where a backed-up bank's payouts wait. |

@@ -10,7 +10,11 @@ final class BidDelay {
   /** Long enough for the bid of a voter that is a site away, and missed the leader a tick later. */
   private static final int ASIDE_TICKS = 4;
 
+  /** A second, in which replicas that were started together have mostly opened their state. */
+  private static final int HOME_SITE_TICKS = 40;
+
   private final String self;
+  private int ticksForHomeSite;
   private int termAtLastTick;
   private int biddingTicks;
   private int yieldingTicks;
@@ -27,6 +31,16 @@ final class BidDelay {
       yieldingTicks = term == termAtLastTick ? Math.max(0, yieldingTicks - 1) : YIELD_TICKS;
     }
     termAtLastTick = term;
+  }
+
+  /**
+   * Holds the bid back for this tick too, unless a restart has waited long enough for that site.
+   */
+  void awaitHomeSite() {
+    if (ticksForHomeSite < HOME_SITE_TICKS) {
+      ticksForHomeSite++;
+      yieldingTicks = Math.max(yieldingTicks, 1);
+    }
   }
 
   void bid() {

@@ -547,6 +547,7 @@ public final class RaftReplica<R> implements Replica<R> {
             ? OptionalLong.empty()
             : OptionalLong.of(Math.max(0, log.commitIndex() - applier.applied()));
     Optional<String> better = placement.review(leadership != null, successors, toApply);
+    voter.leader().ifPresent(placement::noteLeader);
     if (better.isPresent() && handOver == null) {
       handOver = HandOver.atOnce(better.get());
       successor = better;
@@ -560,7 +561,9 @@ public final class RaftReplica<R> implements Replica<R> {
     busyNotices.beat(log.ballot().term(), waiters());
     tickDueAt = now + world.tuning().tick().toNanos();
     restartRollCall.tick();
-    voter.tick(voter.leader().filter(placement::hasBetterSuccessorTo).isPresent());
+    voter.tick(
+        voter.leader().filter(placement::hasBetterSuccessorTo).isPresent(),
+        isCold() && placement.isAwayFromHome(restartRollCall::hasReportedLogAsNew));
     follower.tick();
     mending.tick();
     comparison.tick(voter.leader());

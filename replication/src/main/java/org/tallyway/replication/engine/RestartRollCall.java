@@ -50,6 +50,9 @@ final class RestartRollCall {
   /** Whether the last life ended after a short round, and before the role could record that. */
   private final boolean foundFence;
 
+  /** Where each peer's log ended by its last answer. It outlasts the roll call. */
+  private final Map<String, Position> reportedEnds = new TreeMap<>();
+
   private final BooleanSupplier cold;
   private Message.Willing allowed = Message.Willing.NO;
   private Optional<String> hold = Optional.empty();
@@ -220,6 +223,7 @@ final class RestartRollCall {
   void hear(String from, Message.Report report) {
     silences.heard(from);
     lastReports.put(from, report);
+    reportedEnds.put(from, report.last());
     rule.hear(from, report);
     boolean wasAdmitted = admitted();
     if (closeRound() && !admitted() && rule.disputing().isEmpty()) {
@@ -228,6 +232,12 @@ final class RestartRollCall {
     if (admitted() && !wasAdmitted && rule.fence() > 0) {
       LOG.log(System.Logger.Level.WARNING, "The roll call is over, with one voter absent");
     }
+  }
+
+  /** Whether a peer has answered the roll call, with a log that this node would vote for. */
+  boolean hasReportedLogAsNew(String peer) {
+    Position end = reportedEnds.get(peer);
+    return end != null && end.reaches(log.last());
   }
 
   /** Call it whenever the log or its commit index has changed. */

@@ -118,9 +118,13 @@ final class Voter {
 
   /**
    * @param standsAside whether another voter should have the first bid if the leader is lost now
+   * @param awaitsHomeSite whether the group has restarted, and the site that last led could win
    */
-  void tick(boolean standsAside) {
+  void tick(boolean standsAside, boolean awaitsHomeSite) {
     bidDelay.tick(log.ballot().term(), leader().isPresent(), standsAside);
+    if (awaitsHomeSite && mayStand()) {
+      bidDelay.awaitHomeSite();
+    }
     slowVotes.tick(leader().isPresent());
     askAgainIfEarly();
     if (consensus != null) {

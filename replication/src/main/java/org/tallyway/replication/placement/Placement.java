@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.replication.log.GroupLog;
@@ -58,6 +59,12 @@ public final class Placement {
   /** A replay moves in bursts, so one review cannot show that it is long. */
   private static final int REVIEWS_OF_LONG_REPLAY = 3;
 
+  /**
+   * After a restart every replica is cold, and a second cold leader would stall the backlog again.
+   * By this time that has drained, and the others have had their warm-up.
+   */
+  private static final long COLD_NANOS = Duration.ofSeconds(20).toNanos();
+
   private final String self;
   private final Supplier<List<String>> listed;
   private final World world;
@@ -70,6 +77,7 @@ public final class Placement {
   private final DistanceRule distance;
   private final StarvationRule starvation;
   private final OwnWork ownWork;
+  private final HomeSite home;
   private final Map<String, Long> fitAt = new TreeMap<>();
   private Optional<String> roleUnfit = Optional.empty();
   private List<Reading.Prospect> prospects = List.of();
@@ -77,6 +85,7 @@ public final class Placement {
   private long unapplied = Long.MAX_VALUE;
   private int reviewsOfLongReplay;
   private long retryAt;
+  private long coldUntil;
   private long reviewedAt;
   private long unreviewedBytes;
   private long load;
@@ -97,8 +106,10 @@ public final class Placement {
     distance = new DistanceRule(self);
     starvation = new StarvationRule(world.loop());
     ownWork = new OwnWork(world.loop());
+    home = new HomeSite(seat.dataDir(), world);
     reviewedAt = world.loop().nanoTime();
     retryAt = reviewedAt;
+    coldUntil = reviewedAt;
     slowness = new SlownessRule(reviewedAt);
   }
 
@@ -173,6 +184,23 @@ public final class Placement {
                     && latencyProbes.hasAnsweredWithin(other.node(), ALIVE_NANOS));
   }
 
+  /** Whether another site led before this node's start, and one of its voters passes the test. */
+  public boolean isAwayFromHome(Predicate<String> couldWin) {
+    return !home.atStart().contains(self) && home.atStart().stream().anyMatch(couldWin);
+  }
+
+  /** Call it after each review in which a leader is known. */
+  public void noteLeader(String leader) {
+    Survey survey = survey();
+    // A voter that is away may be anywhere, and must not make one site look like several.
+    List<String> heard = log.voters().stream().filter(survey.readings()::containsKey).toList();
+    if (serving && heard.contains(leader)) {
+      home.review(
+          heard.stream().filter(v -> survey.distance(leader, v) < BETTER_PLACED_NANOS).toList(),
+          heard);
+    }
+  }
+
   /** Takes the time by which a timer on the replica's loop was late. */
   public void notePause(long nanos) {
     latencyProbes.notePause(nanos);
@@ -197,6 +225,9 @@ public final class Placement {
     long now = world.loop().nanoTime();
     long sinceLast = Math.max(1, now - reviewedAt);
     reviewedAt = now;
+    if (!serving && !home.atStart().isEmpty()) {
+      coldUntil = now + COLD_NANOS;
+    }
     long lately = (long) (1e9 * unreviewedBytes / sinceLast);
     load += (lately - load) * Math.min(sinceLast, LOAD_SMOOTHING_NANOS) / LOAD_SMOOTHING_NANOS;
     unreviewedBytes = 0;
@@ -335,6 +366,7 @@ public final class Placement {
     }
     boolean bearable = slowness.isBearable(load, survey);
     if (!survey.isShunned(best)
+        && now - coldUntil >= 0
         && distance.review(
             survey, voter -> callers.distanceTo(voter, survey), best, bearable, now, elapsed)) {
       distance.handedOver(now);

@@ -14,7 +14,7 @@ from promisecheck.record import Json
 from realday import around_faults, notes, report, single_payouts
 from realday.load import take_part
 from realday.machine import Machine
-from realday.origin import Origin, clock_ahead_us, fetch_files, meet, preload, sampled
+from realday.origin import Origin, compare_clocks, fetch_files, meet, preload, sampled
 from realday.plan import Plan
 
 STORE_SETTINGS = {
@@ -25,11 +25,14 @@ STORE_SETTINGS = {
 }
 
 
-def _traced(machine: Machine) -> Json:
-    ahead, names = clock_ahead_us(machine.plan), machine.names_by_process()
-    found = notes.read(machine.trace_folder, sampled(machine.plan))
-    named = [(*note, names.get(process, "before its restart")) for *note, process in found]
-    return {"clock_ahead_us": ahead, "notes": named}
+def _take_part_traced(machine: Machine, start: int) -> Json:
+    plan = machine.plan
+    before, names = compare_clocks(plan), machine.names_by_process()
+    results = take_part(machine, start) | {"clock": [before, compare_clocks(plan)]}
+    names |= machine.names_by_process()
+    meet(plan, machine.host, results)
+    found = notes.read(machine.trace_folder, sampled(plan))
+    return results | {"notes": [(*note, names.get(process, "")) for *note, process in found]}
 
 
 def _live_the_day(machine: Machine) -> int:
@@ -43,10 +46,7 @@ def _live_the_day(machine: Machine) -> int:
         start = meet(plan, host, {})
         if host == plan.origin:
             print(f"Every node is ready. The day starts at {start}.", file=sys.stderr)
-        results = take_part(machine, start)
-        meet(plan, host, results)
-        if plan.trace:
-            meet(plan, host, results | _traced(machine))
+        meet(plan, host, (_take_part_traced if plan.trace else take_part)(machine, start))
         return start
     finally:
         try:
@@ -88,7 +88,8 @@ def main() -> int:
     (directory / "results.json").write_text(json.dumps({"start": start, "hosts": origin.results}))
     (directory / "faults.txt").write_text("\n".join([*around_faults.lines(plan, origin.results, start), ""]))
     if plan.trace:
-        ways, spans = single_payouts.Ways(origin.results, start), report.spans(plan)
+        ways = single_payouts.Ways(origin.results, start, [at for at, _ in plan.timetable()])
+        spans = report.spans(plan)
         (directory / "traces.txt").write_text("\n".join([*single_payouts.lines(ways, spans), ""]))
         print(*single_payouts.table(ways, spans), sep="\n")
     print(*report.lines(plan, origin.results, start), sep="\n")

@@ -131,8 +131,8 @@ def sampled(plan: Plan) -> set[int]:
     return set(json.load(_call(plan, "/samples", {})))
 
 
-def clock_ahead_us(plan: Plan) -> int:
-    """Of the origin's, by the quickest of some round trips."""
+def compare_clocks(plan: Plan) -> tuple[int, int]:
+    """The time here, and how far it is ahead of the origin's, in microseconds, by the quickest round trip."""
 
     def reading() -> tuple[int, int]:
         with closing(HTTPConnection(plan.origin, plan.port + PORT_AT)) as connection:
@@ -143,4 +143,4 @@ def clock_ahead_us(plan: Plan) -> int:
             heard = time.time_ns() // 1000
             return heard - asked, (asked + heard) // 2 - theirs
 
-    return min(reading() for _ in range(CLOCK_READINGS))[1]
+    return time.time_ns() // 1000, min(reading() for _ in range(CLOCK_READINGS))[1]

@@ -10,6 +10,8 @@ from realday.plan import POWER_CUT, Plan
 
 BEFORE_S, AFTER_S = 10, 60
 """A fault is charged with the payouts that fell due around it. Earlier ones may be at their banks."""
+SLOW_BANKS_BEFORE_S = 20
+"""From then on, those that their banks had for over 3 s count for it, and not for the span before."""
 
 
 def _by_second(report: Json, values: list[float], start: int) -> Iterator[tuple[int, float]]:
@@ -40,8 +42,10 @@ def spans(plan: Plan) -> list[tuple[str, set[int]]]:
 
 def _cash_outs(plan: Plan, reports: list[Json], start: int) -> Iterator[str]:
     yield f"{'cash-outs':<18}{'stall, s':>10}{'p50, ms':>10}{'p99, ms':>10}{'refused':>10}"
-    for name, seconds in spans(plan):
-        stall = max(_within(reports, "max_ms_by_second", start, seconds), default=0) / 1000
+    early = [set(range(at - SLOW_BANKS_BEFORE_S, at - BEFORE_S)) for at, _ in plan.timetable()]
+    for (name, seconds), own in zip(spans(plan), [set(), *early], strict=True):
+        waits = _within(reports, "max_ms_by_second", start, seconds.difference(*early) | own)
+        stall = max(waits + _within(reports, "quick_max_ms_by_second", start, seconds), default=0) / 1000
         p50, p99 = (percentile_ms(reports, start, seconds, share) for share in (0.5, 0.99))
         refused = sum(_within(reports, "refused_by_second", start, seconds))
         yield f"{name:<18}{stall:>10.2f}{p50:>10}{p99:>10}{refused:>10}"

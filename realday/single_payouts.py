@@ -8,6 +8,8 @@ from itertools import pairwise
 from promisecheck.record import Json
 from realday.notes import key_of
 
+SKEW_US = 30_000
+"""What the clocks may still differ by."""
 SLOWEST = 10
 SHOWN_WHOLE = 3
 SHOWN_EACH_SECOND_ABOVE_MS = 700
@@ -28,6 +30,8 @@ class Part:
 class Way:
     name: str
     due_s: float
+    second: int
+    """That of a fault that it met, or else the one in which it fell due."""
     bank_ms: float
     parts: list[Part]
     """They leave out the bank's own time, and add up to the added wait."""
@@ -48,13 +52,19 @@ def _less_the_bank(whats: list[str], lengths: list[float], bank_ms: float) -> li
     return left
 
 
+def _on_origins_clock(machine: Json, at: int) -> int:
+    """Its clock was compared with the origin's before and after the day, and drifts evenly in between."""
+    (first, ahead_first), (last, ahead_last) = machine["clock"]
+    return int(at - ahead_first - (ahead_last - ahead_first) * (at - first) // (last - first))
+
+
 class Ways:
-    def __init__(self, results: dict[str, Json], start: int) -> None:
-        self._results, self._start = results, start
+    def __init__(self, results: dict[str, Json], start: int, faults_at: list[int]) -> None:
+        self._results, self._start, self._faults_at = results, start, faults_at
         self._notes: defaultdict[int, list[tuple[int, str, str, str]]] = defaultdict(list)
         for host, each in results.items():
             for key, at, what, where in each["notes"]:
-                self._notes[key].append((at - each["clock_ahead_us"], what, host, where))
+                self._notes[key].append((_on_origins_clock(each, at), what, host, where))
         self.slowest, self.random = (list(self._of(kind)) for kind in ("slowest", "random"))
 
     def _of(self, kind: str) -> Iterator[Way]:
@@ -64,14 +74,20 @@ class Ways:
 
     def _withheld_ms(self, host: str, begin: int, end: int) -> float:
         each = self._results[host]
-        spans = ((at - each["clock_ahead_us"], ms) for at, ms in each["withheld"])
+        spans = ((_on_origins_clock(each, at), ms) for at, ms in each["withheld"])
         return float(sum(max(0, min(end, at) - max(begin, at - 1000 * ms)) for at, ms in spans)) / 1000
 
     def _way(self, sample: Json, engine: str) -> Way:
-        ahead = self._results[engine]["clock_ahead_us"]
-        own = [(step["utc_micros"] - ahead, step["what"], engine, "engine") for step in sample["steps"]]
+        steps = (
+            (_on_origins_clock(self._results[engine], s["utc_micros"]), s["what"]) for s in sample["steps"]
+        )
+        own = [(at, what, engine, "engine") for at, what in steps]
         (due, *_), (end, *_) = own[0], own[-1]
-        between = [*own[1:-1], *(note for note in self._notes[key_of(sample)] if due < note[0] < end)]
+        near = (note for note in self._notes[key_of(sample)] if due - SKEW_US < note[0] < end + SKEW_US)
+        between = [
+            *own[1:-1],
+            *((min(end, max(due, at)), what, host, where) for at, what, host, where in near),
+        ]
         pairs = list(pairwise([own[0], *sorted(between, key=lambda note: note[0]), own[-1]]))
         bank_ms = sample["bank_micros"] / 1000
         lengths = _less_the_bank([b[1] for _, b in pairs], [(b[0] - a[0]) / 1000 for a, b in pairs], bank_ms)
@@ -79,11 +95,13 @@ class Ways:
             Part(*b[1:], ms, min(ms, max(self._withheld_ms(host, a[0], b[0]) for host in {a[2], b[2]})))
             for (a, b), ms in zip(pairs, lengths, strict=True)
         ]
-        return Way(f"lane {sample['lane']} slot {sample['slot']}", due / 1e6 - self._start, bank_ms, parts)
+        due_s, end_s = due / 1e6 - self._start, end / 1e6 - self._start
+        second = next((at for at in self._faults_at if due_s < at < end_s), int(due_s))
+        return Way(f"lane {sample['lane']} slot {sample['slot']}", due_s, second, bank_ms, parts)
 
 
 def _slowest_first(ways: list[Way], seconds: Container[int]) -> list[Way]:
-    return sorted((way for way in ways if int(way.due_s) in seconds), key=lambda way: -way.ms)
+    return sorted((way for way in ways if way.second in seconds), key=lambda way: -way.ms)
 
 
 def table(ways: Ways, spans: list[tuple[str, set[int]]]) -> Iterator[str]:

@@ -15,6 +15,7 @@ def results(**changes: object) -> dict[str, Json]:
     cash_outs = {
         "started_utc_ms": (START + 2) * 1000,
         "max_ms_by_second": [80] * 98 + [4200] + [80] * 99,
+        "quick_max_ms_by_second": [80] * 198,
         "refused_by_second": [0] * 98 + [7],
         "counts_by_added_ms": {"60": [9] * 198, "80": [1] * 198, "4352": [0] * 98 + [500]},
         "faults": {},
@@ -27,6 +28,13 @@ def results(**changes: object) -> dict[str, Json]:
 
 
 class ReportTest(unittest.TestCase):
+    def test_a_cash_out_that_a_slow_bank_kept_until_a_fault_is_charged_to_that(self) -> None:
+        slow = results(max_ms_by_second=[80] * 86 + [9000], quick_max_ms_by_second=[80] * 86 + [300])
+
+        calm, fault = list(report.lines(PLAN, slow, START))[1:3]
+
+        self.assertEqual((calm.split()[2], fault.split()[2]), ("0.30", "9.00"))
+
     def test_a_stall_is_charged_to_its_fault_and_not_to_the_calm(self) -> None:
         _, calm, fault, *_ = report.lines(PLAN, results(), START)
         self.assertEqual(calm.split()[2:], ["0.08", "60", "80", "0"])

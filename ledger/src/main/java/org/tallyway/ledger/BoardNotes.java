@@ -42,12 +42,29 @@ final class BoardNotes {
   /** Blocks renew the lease every second, so with less than this left they are late. */
   private static final Duration LOW_LEASE = Lease.LENGTH.minusSeconds(3);
 
+  /** Which of the notes that its history covers a leader may replace. */
+  enum Replacing {
+    ANY,
+
+    /** Until the block has been read, since that may void a resumption. */
+    OF_THIS_GENERATION,
+
+    /**
+     * Until a block has recorded a resumption. Another copy may have renewed its lease on any note
+     * of an earlier generation that did not stand still.
+     */
+    ALSO_THE_STILL
+  }
+
   private static final class Keeper {
     final RpcPeer link;
     boolean busy;
     boolean failed;
     long askedAt;
     long restsUntil;
+
+    /** When it was first asked after its last answer. */
+    @Nullable Long owesSince;
 
     /** Null until it has answered. */
     @Nullable Bytes held;
@@ -141,6 +158,13 @@ final class BoardNotes {
     return takers() >= Genesis.QUORUM;
   }
 
+  /** Whether so many nodes have long owed an answer that no grant can leave. */
+  boolean areSilentFor(long nanos) {
+    long now = loop.nanoTime();
+    return keepers.stream().filter(its -> its.owesSince != null && now - its.owesSince > nanos).count()
+        > Genesis.PARTIES - Genesis.QUORUM;
+  }
+
   private long takers() {
     return keepers.stream().filter(keeper -> keeper.takenIndex > 0 && !keeper.failed).count();
   }
@@ -156,14 +180,13 @@ final class BoardNotes {
    *
    * @param sure the latest mark that may be given out, if any may
    * @param wantedIndex an entry for which somebody waits for the board, or zero
-   * @param resuming whether the shard has resumed, and no block has recorded that yet
    */
   void review(
       History own,
       Optional<Mark> sure,
       Function<Mark, MarkNote> noteOf,
       long wantedIndex,
-      boolean resuming) {
+      Replacing replacing) {
     followSeats();
     long now = loop.nanoTime();
     long period = lease.left().compareTo(LOW_LEASE) < 0 ? RENEWAL_NANOS : QUIET_NANOS;
@@ -177,7 +200,7 @@ final class BoardNotes {
         ask(keeper, NoteCall.toRead(shard), 0);
       } else if (sure.isPresent()
           && mayReplace(keeper, own, sure.get())
-          && !(resuming && mayBeARivals(keeper, held, own))) {
+          && isAmong(replacing, keeper, held, own)) {
         long index = sure.get().index();
         if (keeper.takenIndex == 0
             || keeper.takenIndex < Math.min(index, wantedIndex)
@@ -198,10 +221,11 @@ final class BoardNotes {
                     && (held.generation() < next.generation() || held.index() <= next.index()));
   }
 
-  /** Another copy may have renewed its lease on this note since the resumption was ordered. */
-  private boolean mayBeARivals(Keeper keeper, Bytes held, History own) {
-    return !stillness.noteStoodStill(keeper.link.node(), held)
-        && keeper.note.filter(its -> its.mark().generation() == own.generation()).isEmpty();
+  private boolean isAmong(Replacing replacing, Keeper keeper, Bytes held, History own) {
+    return replacing == Replacing.ANY
+        || keeper.note.filter(its -> its.mark().generation() == own.generation()).isPresent()
+        || (replacing == Replacing.ALSO_THE_STILL
+            && stillness.noteStoodStill(keeper.link.node(), held));
   }
 
   /** What a node that keeps its seat has said is kept, since it may show a rollback. */
@@ -229,6 +253,9 @@ final class BoardNotes {
   private void ask(Keeper keeper, NoteCall call, long index) {
     keeper.busy = true;
     keeper.askedAt = loop.nanoTime();
+    if (keeper.owesSince == null) {
+      keeper.owesSince = keeper.askedAt;
+    }
     keeper.link.call(
         NoteCall.METHOD,
         call.toBytes(),
@@ -242,10 +269,13 @@ final class BoardNotes {
   }
 
   private void heard(Keeper keeper, NoteCall call, long index, RpcResult result) {
+    boolean older = result.equals(RpcResult.NotDone.UNKNOWN_METHOD);
+    if (older || result instanceof RpcResult.Reply) {
+      keeper.owesSince = null;
+    }
     if (!(result instanceof RpcResult.Reply(byte[] body))
         || body.length > NoteCall.MAX_NOTE_BYTES) {
       keeper.failed = true;
-      boolean older = result.equals(RpcResult.NotDone.UNKNOWN_METHOD);
       keeper.restsUntil = loop.nanoTime() + (older ? RENEWAL_NANOS : PAUSE_NANOS);
       return;
     }

@@ -187,11 +187,11 @@ final class BoardRecord {
 
   /** How far most of the nodes have synced a note, or zero. */
   long notedByMostIndex() {
-    return notesCount() ? notes.indexAtMost() : 0;
+    return notesAreAwaited() ? notes.indexAtMost() : 0;
   }
 
   boolean mostTakeNotes() {
-    return notesCount() && notes.areTakenByMost();
+    return notesAreAwaited() && notes.areTakenByMost();
   }
 
   boolean takesNotes() {
@@ -213,9 +213,10 @@ final class BoardRecord {
 
   /** Whether another replica might fare better. A board that is only slow is so for them all. */
   boolean seemsCutOff() {
-    return isOutOfReach()
-        && (!poll.isAnswered(PATIENCE_NANOS)
-            || loop.nanoTime() - askedAt > PATIENCE_IF_ANSWERED_NANOS);
+    return (notes.areSilentFor(PERIOD_NANOS) && poll.isBusy() && !poll.isAnswered(PERIOD_NANOS))
+        || (isOutOfReach()
+            && (!poll.isAnswered(PATIENCE_NANOS)
+                || loop.nanoTime() - askedAt > PATIENCE_IF_ANSWERED_NANOS));
   }
 
   /** For a replica that does not lead. It looks each time, and answers for the last look. */
@@ -254,8 +255,16 @@ final class BoardRecord {
   }
 
   void reviewNotes(History own, Optional<Mark> sure, long wantedIndex) {
-    if (held != null && held.keepsMarks()) {
-      notes.review(own, sure, this::noteOf, wantedIndex, lacksResumption(own));
+    if (held == null) {
+      // A read waits for the board's leader, which may have been lost with the shard's.
+      notes.review(own, sure, this::noteForNodes, wantedIndex, BoardNotes.Replacing.OF_THIS_GENERATION);
+    } else if (held.keepsMarks()) {
+      notes.review(
+          own,
+          sure,
+          this::noteForNodes,
+          wantedIndex,
+          lacksResumption(own) ? BoardNotes.Replacing.ALSO_THE_STILL : BoardNotes.Replacing.ANY);
     }
   }
 
@@ -267,7 +276,7 @@ final class BoardRecord {
 
   private void offer(long serial, Mark next) {
     askedAt = loop.nanoTime();
-    MarkNote written = noteOf(next);
+    MarkNote written = noteOf(next, notesCount() || notes.index() > 0);
     var offered = new GroupMark(subject, 0, serial, Bytes.wrap(written.toBytes()));
     poll.offer(
         offered,
@@ -283,13 +292,22 @@ final class BoardRecord {
         });
   }
 
-  private MarkNote noteOf(Mark mark) {
+  private MarkNote noteForNodes(Mark mark) {
+    return noteOf(mark, notesAreAwaited());
+  }
+
+  private MarkNote noteOf(Mark mark, boolean notesCount) {
     ClaimStore own = store.get();
     return new MarkNote(
         mark,
         own.returns().lastNumber(),
         Optional.of(own.orders().head()),
-        notesCount() || notes.index() > 0);
+        notesCount);
+  }
+
+  /** Whether a cold shard would wait for the notes. They repeat what the block says of that. */
+  private boolean notesAreAwaited() {
+    return held == null ? notes.read().anyMatch(MarkNote::notesCount) : notesCount();
   }
 
   private boolean notesCount() {

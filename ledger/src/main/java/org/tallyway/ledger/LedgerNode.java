@@ -66,7 +66,6 @@ public final class LedgerNode {
                 () ->
                     Pins.of(
                         context.trust().nodes(Role.WATCH),
-                        config.self().party(),
                         own,
                         pins::counts,
                         pins::isRuledOut),

@@ -132,21 +132,6 @@ final class WitnessReplies {
     return seen;
   }
 
-  /** The same for the watches of other parties than the ledger's. */
-  long seenByAnotherParty(Roster roster, Pins pins) {
-    return roster.relied().stream()
-        .filter(pins.ofOthers()::contains)
-        .mapToLong(this::indexOf)
-        .max()
-        .orElse(0);
-  }
-
-  boolean hearsAnotherParty(Pins pins, long now) {
-    return pins.ofOthers().stream()
-        .map(words::get)
-        .anyMatch(word -> word != null && now - word.at() < PRESENT_NANOS);
-  }
-
   /** The last entry that the loss of any one watch would leave on record. */
   long seenByTwo(Roster roster) {
     var furthest = new HashMap<PublicKey, Long>();

@@ -111,22 +111,22 @@ class BoardMarkTest extends WitnessedShard {
 
   @Test
   void aWatchStillFindsOutARollbackThatTheBoardHasNotHeardOf() {
-    down.addAll(MemoryBoard.NAMES);
+    Runnable forget = makeTheBoardForget();
     MemoryGroup old = group.copy(outside);
     assertThat(claim(1)).isEqualTo(GRANTED);
 
     start(old);
-    down.clear();
+    forget.run();
     assertRolledBack();
   }
 
   @Test
   void aWatchThatIsMerelySlowToStartIsHeardBeforeTheBoardStandsIn() {
-    down.addAll(MemoryBoard.NAMES);
+    Runnable forget = makeTheBoardForget();
     MemoryGroup old = group.copy(outside);
     grantThatOnlyEastRemembers(1);
     start(old);
-    down.removeAll(MemoryBoard.NAMES);
+    forget.run();
     down.add("east");
     clock.runFor(Duration.ofSeconds(30));
     down.remove("west");
@@ -139,10 +139,11 @@ class BoardMarkTest extends WitnessedShard {
 
   @Test
   void aShardThatHasOvertakenTheMarkOfAWatchThatWasPassedOverIsStillFoundOut() {
-    down.addAll(MemoryBoard.NAMES);
+    Runnable forget = makeTheBoardForget();
     MemoryGroup old = group.copy(outside);
     grantThatOnlyEastRemembers(1);
     start(old);
+    forget.run();
     down.clear();
     down.add("east");
     clock.runFor(Duration.ofSeconds(6));
@@ -154,10 +155,13 @@ class BoardMarkTest extends WitnessedShard {
     assertRolledBack();
   }
 
-  /** A snapshot from within the lease looks like a power cut, so the lease bounds the harm. */
+  /** Five notes let a grant leave, and renew no lease. */
   @Test
-  void grantsEndOneLeaseAfterTheBoardWasLastHeardWhoeverLeads() {
-    down.addAll(MemoryBoard.NAMES);
+  void grantsEndOneLeaseAfterTheBoardLastRenewedItWhoeverLeads() {
+    clock.runFor(Duration.ofSeconds(2));
+    assertThat(claim(99)).isEqualTo(GRANTED);
+    board.unanswered.addAll(REPLICAS);
+    down.addAll(MemoryBoard.NAMES.subList(0, 2));
     long cutAt = clock.nanoTime();
     int slot = 0;
     while (clock.nanoTime() - cutAt < Lease.LENGTH.minusSeconds(2).toNanos()) {
@@ -178,6 +182,7 @@ class BoardMarkTest extends WitnessedShard {
         .anyMatch(concern -> concern.contains("has not reached the board"));
 
     down.clear();
+    board.unanswered.clear();
     clock.runFor(Duration.ofSeconds(4));
     assertThat(claim(100)).isEqualTo(GRANTED);
     assertThat(look(101)).isEqualTo(CANCELLED);
@@ -232,7 +237,7 @@ class BoardMarkTest extends WitnessedShard {
   }
 
   @Test
-  void aLeaderThatCannotReachTheBoardHandsOverBeforeItsLeaseEnds() {
+  void aLeaderThatCannotReachTheBoardHandsOverBeforeAnyClaimFails() {
     network.setReachable((from, to) -> !(to.startsWith("board") && !from.equals("ledger-c")));
     for (int slot = 0; slot < 40; slot++) {
       assertThat(claim(slot)).isEqualTo(GRANTED);
@@ -261,10 +266,12 @@ class BoardMarkTest extends WitnessedShard {
     MemoryGroup old = group.copy(outside);
     assertThat(claim(1)).isEqualTo(GRANTED);
     clock.runFor(Duration.ofMillis(500));
-    down.addAll(MemoryBoard.NAMES);
+    Runnable forget = makeTheBoardForget();
     grantThatOnlyEastRemembers(2);
 
     start(old);
+    forget.run();
+    down.addAll(MemoryBoard.NAMES);
     down.remove("west");
     loseEast(fate);
     clock.runFor(Duration.ofSeconds(30));

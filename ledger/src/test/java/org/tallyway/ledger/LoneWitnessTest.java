@@ -41,8 +41,8 @@ class LoneWitnessTest extends WitnessedShard {
     assertThat(claim(2)).isEmpty();
     assertThat(look(2)).as("no claim is made in vain").contains(new SlotState.Open());
 
-    down.remove("west");
-    clock.runFor(Duration.ofSeconds(1));
+    down.clear();
+    pause();
     assertThat(claim(2)).isEqualTo(GRANTED);
   }
 

@@ -34,9 +34,6 @@ public record MemoryShard(
   /** Goes after the name of a pinned watch that the trust file leaves out. */
   static final String UNLISTED = " (unlisted)";
 
-  /** Begins the name of a watch that the ledger's own party runs. */
-  static final String OWN = "own-";
-
   private static final Map<String, PublicKey> KEYS = new ConcurrentHashMap<>();
 
   /** Joins a replica to the network and the group. */
@@ -86,9 +83,7 @@ public record MemoryShard(
       }
     }
     List<PublicKey> uncounted = pinned.stream().filter(key -> !counted.containsValue(key)).toList();
-    var ofOthers = new HashSet<>(counted.keySet());
-    ofOthers.removeIf(name -> name.startsWith(OWN));
-    return new Pins(counted, uncounted, key -> !pinned.contains(key), ofOthers);
+    return new Pins(counted, uncounted, key -> !pinned.contains(key));
   }
 
   private static PublicKey keyOf(String watch) {

@@ -54,6 +54,12 @@ class ResumedCopyTest {
   @Test
   void anOriginalThatIsCutOffFromTheBoardUsesUpItsLeaseFirst() {
     var sites = new Sites();
+    sites.board.unanswered.addAll(WitnessedShard.REPLICAS);
+    sites.hiddenFromOriginal.addAll(NAMES.subList(0, 3));
+    for (int second = 0; second < 20; second++) {
+      sites.orderUnlessServing();
+      sites.paySeconds(1);
+    }
     sites.hiddenFromOriginal.addAll(NAMES);
     sites.resumeAndPay();
     assertThat(sites.paidByOriginal).isNotEmpty().doesNotContainAnyElementsOf(sites.paidByCopy);
@@ -67,6 +73,8 @@ class ResumedCopyTest {
       sites.orderUnlessServing();
       sites.clock.runFor(Duration.ofSeconds(1));
     }
+    assertThat(sites.copyServes()).isFalse();
+    sites.paySeconds(1);
     sites.hiddenFromOriginal.addAll(NAMES);
     sites.resumeAndPay();
     assertThat(sites.paidByOriginal).isNotEmpty().doesNotContainAnyElementsOf(sites.paidByCopy);

@@ -608,9 +608,11 @@ class RollbackTest extends WitnessedShard {
   }
 
   /** A grant would otherwise leave on its mark. */
+  /** It makes no block, and takes too few notes to stand in for a watch. */
   private void keepTheBoardFromRecording() {
     if (board.keepsMarks) {
-      down.addAll(MemoryBoard.NAMES);
+      board.unanswered.addAll(REPLICAS);
+      down.addAll(MemoryBoard.NAMES.subList(0, 3));
     }
   }
 

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.spend.SlotState;
-import org.tallyway.testkit.MemoryDirectory;
 
 /** A shard and all of its watches go back together, to just before a grant that no block shows. */
 class SiteSnapshotTest extends WitnessedShard {
@@ -62,21 +62,62 @@ class SiteSnapshotTest extends WitnessedShard {
   }
 
   @Test
-  void besideAnotherPartysWatchASilentBoardDelaysOnlyTheFirstGrant() {
-    down.addAll(MemoryBoard.NAMES);
+  void howeverLateTheNotesAreNothingIsGrantedTwice() {
+    Runnable putBack = snapshotOfTheSite();
+    board.unanswered.addAll(REPLICAS);
+    board.slow.addAll(MemoryBoard.NAMES);
+    List<Optional<SlotState>> before = List.of(claim(1), claim(2));
 
-    assertThat(timeToGrant(1)).isLessThan(Duration.ofMillis(400));
-    assertThat(timeToGrant(2)).isLessThan(Duration.ofMillis(50));
+    putBack.run();
+    board.slow.clear();
+    board.unanswered.clear();
+    pause();
+
+    assertThat(before).doesNotContain(GRANTED);
+    assertThat(claim(1)).isEqualTo(GRANTED);
   }
 
   @Test
-  void withOnlyItsOwnWatchesNoGrantLeavesUntilTheBoardHasIt() {
-    List<String> own = List.of(MemoryShard.OWN + "a", MemoryShard.OWN + "b");
-    pinned.addAll(own);
-    own.forEach(watch -> startWatch(watch, new MemoryDirectory()));
+  void aNewLeaderThatHasYetToReachTheBoardGrantsNothing() {
+    down.addAll(MemoryBoard.NAMES);
+    group.elect(REPLICAS.get(1));
+
+    assertThat(claim(1)).isEmpty();
+  }
+
+  /** A read of the block's mark waits for the board's own election, and a note does not. */
+  @Test
+  void aNewLeaderWaitsForNotesAndNotForTheBoardsLeader() {
+    clock.runFor(Duration.ofSeconds(2));
+    assertThat(claim(0)).isEqualTo(GRANTED);
+    board.unanswered.addAll(REPLICAS);
+    group.elect(REPLICAS.get(1));
+    Runnable putBack = snapshotOfTheSite();
+    assertThat(timeToGrant(1)).isLessThan(Duration.ofMillis(100));
+
+    board.unanswered.clear();
+    putBack.run();
+
+    assertRolledBack();
+  }
+
+  @Test
+  void aPowerCutBesideASlowBoardNeedsNoPerson() {
+    board.behindUntil = Long.MAX_VALUE;
+    network.setLinkDelay(
+        (_, to) -> MemoryBoard.NAMES.contains(to) ? Duration.ofMillis(600) : Duration.ZERO);
+    assertThat(timeToGrant(1)).isBetween(Duration.ofMillis(600), Duration.ofMillis(700));
+
+    board.behindUntil = Long.MIN_VALUE;
+    snapshotOfTheSite().run();
     pause();
-    pinned.retainAll(own);
     pause();
+
+    assertThat(claim(2)).isEqualTo(GRANTED);
+  }
+
+  @Test
+  void noGrantLeavesUntilTheBoardHasIt() {
     assertThat(timeToGrant(1)).isLessThan(Duration.ofMillis(50));
 
     down.addAll(MemoryBoard.NAMES.subList(0, 4));

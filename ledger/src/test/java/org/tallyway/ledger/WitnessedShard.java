@@ -87,6 +87,18 @@ abstract class WitnessedShard {
     };
   }
 
+  /** Until the result is run, no block takes a mark, and each node forgets the notes it takes. */
+  Runnable makeTheBoardForget() {
+    clock.runFor(Duration.ofSeconds(2));
+    var before = new HashMap<String, MemoryDirectory>();
+    board.disks.forEach((node, disk) -> before.put(node, snapshotOf(disk)));
+    board.unanswered.addAll(REPLICAS);
+    return () -> {
+      before.forEach(board::startOn);
+      board.unanswered.clear();
+    };
+  }
+
   static MemoryDirectory snapshotOf(MemoryDirectory disk) {
     var copy = new MemoryDirectory();
     for (String name : disk.names()) {

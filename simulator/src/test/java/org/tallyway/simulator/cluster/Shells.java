@@ -254,7 +254,6 @@ final class Shells {
                 () ->
                     Pins.of(
                         life.deployment.trust().nodes(Role.WATCH),
-                        life.host.node().party(),
                         Set.of(),
                         _ -> true,
                         _ -> false),

@@ -23,7 +23,7 @@ public record Mark(long generation, long era, long index) implements Wire {
   }
 
   /** Whether the same leader gave both, and this one later. */
-  boolean continues(Mark earlier) {
+  public boolean continues(Mark earlier) {
     return generation == earlier.generation && era == earlier.era && index > earlier.index;
   }
 

@@ -10,7 +10,8 @@ import org.tallyway.runtime.rpc.RpcMethod;
 
 /**
  * Asks one board node to replace its note of a shard's mark, if it holds the one that the caller
- * has seen. The reply is the note that it then holds on its disk. It cannot read notes.
+ * has seen. The reply is the note that it then holds, once that or a successor is on its disk. It
+ * cannot read notes.
  */
 public record NoteCall(int shard, Bytes seen, Bytes offered) implements Wire {
   public static final RpcMethod METHOD = RpcMethod.of("board.note", Role.LEDGER);

@@ -1,8 +1,11 @@
 package org.tallyway.ledgerapi;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -15,7 +18,10 @@ import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.rpc.RpcRequest;
 import org.tallyway.runtime.store.AppendFile;
 
-/** A board node's side of a {@link NoteCall}. It needs no other node, and no block. */
+/**
+ * A board node's side of a {@link NoteCall}. It needs no other node, and no block. Calls
+ * that gather during a sync share the next.
+ */
 public final class NoteKeeper implements AutoCloseable {
   /** Named as a witness's files are, so that a restore leaves old notes out too. */
   public static final String DIRECTORY = Witness.FILE_PREFIX + "notes";
@@ -39,6 +45,7 @@ public final class NoteKeeper implements AutoCloseable {
   private final class Shard {
     final MarkFiles<Kept> disk;
     Kept last;
+    boolean unsynced;
 
     Shard(int number) {
       disk =
@@ -52,11 +59,14 @@ public final class NoteKeeper implements AutoCloseable {
     }
   }
 
+  private record Asked(NoteCall call, RpcRequest request) {}
+
   private final Loop loop;
   private final Executor syncer;
   private final Function<String, AppendFile> files;
   private final BiPredicate<String, Integer> isOfShard;
   private final Map<Integer, Shard> shards = new HashMap<>();
+  private final Queue<Asked> waiting = new ConcurrentLinkedQueue<>();
   private boolean closed;
 
   /**
@@ -84,7 +94,8 @@ public final class NoteKeeper implements AutoCloseable {
       return;
     }
     if (isOfShard.test(request.caller(), call.shard())) {
-      syncer.execute(() -> swap(call, request));
+      waiting.add(new Asked(call, request));
+      syncer.execute(this::answerWaiting);
     } else {
       request.decline("only a replica of that shard may ask for its note");
     }
@@ -98,17 +109,34 @@ public final class NoteKeeper implements AutoCloseable {
     shards.clear();
   }
 
-  private synchronized void swap(NoteCall call, RpcRequest request) {
-    if (closed) {
-      loop.execute(() -> request.decline("this node is stopping"));
-      return;
+  private synchronized void answerWaiting() {
+    var answers = new ArrayList<Runnable>();
+    for (int left = waiting.size(); left > 0; left--) {
+      answers.add(swap(waiting.remove()));
     }
+    for (Shard shard : shards.values()) {
+      if (shard.unsynced) {
+        shard.disk.keep(shard.last);
+        shard.unsynced = false;
+      }
+    }
+    if (!answers.isEmpty()) {
+      loop.execute(() -> answers.forEach(Runnable::run));
+    }
+  }
+
+  /** Gives the answer, which must wait for the sync. */
+  private Runnable swap(Asked asked) {
+    if (closed) {
+      return () -> asked.request().decline("this node is stopping");
+    }
+    NoteCall call = asked.call();
     Shard shard = shards.computeIfAbsent(call.shard(), Shard::new);
     if (shard.last.note().equals(call.seen()) && !call.offered().equals(call.seen())) {
       shard.last = new Kept(shard.last.serial() + 1, call.offered());
-      shard.disk.keep(shard.last);
+      shard.unsynced = true;
     }
     byte[] held = shard.last.note().array();
-    loop.execute(() -> request.reply(held));
+    return () -> asked.request().reply(held);
   }
 }

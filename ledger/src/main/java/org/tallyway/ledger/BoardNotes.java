@@ -1,6 +1,7 @@
 package org.tallyway.ledger;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.tallyway.ledger.store.History;
 import org.tallyway.ledgerapi.Mark;
 import org.tallyway.ledgerapi.NoteCall;
+import org.tallyway.ledgerapi.Overlap;
 import org.tallyway.protocol.decision.RecordCipher;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.Bytes;
@@ -24,7 +26,8 @@ import org.tallyway.runtime.rpc.RpcResult;
 
 /**
  * The notes of a shard's mark that each board node keeps by itself, without a block. A leader
- * replaces only a note that it has read and that its own history covers. Notes are encrypted, so a
+ * replaces only a note that it has read and that its own history covers, or its own last offer,
+ * which a far node may not have answered yet. Notes are encrypted, so a
  * node that lies can hide one, and cannot invent one. See journal/notes-beside-the-blocks.md and
  * ledger/model/notes.py. On the replica's loop.
  */
@@ -56,9 +59,24 @@ final class BoardNotes {
     ALSO_THE_STILL
   }
 
+  /**
+   * @param note the one that is offered, unless the call only reads
+   */
+  private record Asked(NoteCall call, Optional<MarkNote> note, long at) {
+    long index() {
+      return note.map(its -> its.mark().index()).orElse(0L);
+    }
+  }
+
+  private record Offer(MarkNote note, Bytes encrypted) {}
+
   private static final class Keeper {
     final RpcPeer link;
-    boolean busy;
+    final Overlap overlap = new Overlap();
+
+    /** The calls that it has yet to answer, in their order. */
+    final ArrayDeque<Asked> out = new ArrayDeque<>();
+
     boolean failed;
     long askedAt;
     long restsUntil;
@@ -94,6 +112,7 @@ final class BoardNotes {
   private List<String> names = List.of();
   private long takenByEnough;
   private long takenByMost;
+  private long wanted;
 
   BoardNotes(
       Ledger.Shard shard, Ledger.World world, Lease lease, Stillness stillness, Runnable answered) {
@@ -190,26 +209,44 @@ final class BoardNotes {
     followSeats();
     long now = loop.nanoTime();
     long period = lease.left().compareTo(LOW_LEASE) < 0 ? RENEWAL_NANOS : QUIET_NANOS;
-    Bytes offered = null;
+    wanted = wantedIndex;
+    Offer offer = null;
     for (Keeper keeper : keepers) {
-      if (keeper.busy || now - keeper.restsUntil < 0) {
+      if (now - keeper.restsUntil < 0) {
         continue;
       }
       Bytes held = keeper.held;
       if (held == null || (own.isRolledBack() && now - keeper.askedAt >= RENEWAL_NANOS)) {
-        ask(keeper, NoteCall.toRead(shard), 0);
+        if (keeper.out.isEmpty()) {
+          ask(keeper, new Asked(NoteCall.toRead(shard), Optional.empty(), now));
+        }
       } else if (sure.isPresent()
+          && isDue(keeper, Math.min(sure.get().index(), wantedIndex), period, now)
           && mayReplace(keeper, own, sure.get())
           && isAmong(replacing, keeper, held, own)) {
-        long index = sure.get().index();
-        if (keeper.takenIndex == 0
-            || keeper.takenIndex < Math.min(index, wantedIndex)
-            || now - keeper.takenOfferedAt >= period) {
-          offered = offered == null ? encrypted(noteOf.apply(sure.get())) : offered;
-          ask(keeper, new NoteCall(shard, held, offered), index);
+        if (offer == null) {
+          MarkNote note = noteOf.apply(sure.get());
+          offer = new Offer(note, encrypted(note));
         }
+        Bytes seen = keeper.out.isEmpty() ? held : keeper.out.getLast().call().offered();
+        var call = new NoteCall(shard, seen, offer.encrypted());
+        ask(keeper, new Asked(call, Optional.of(offer.note()), now));
       }
     }
+  }
+
+  private static boolean isDue(Keeper keeper, long index, long period, long now) {
+    if (keeper.out.isEmpty()) {
+      return keeper.takenIndex == 0
+          || keeper.takenIndex < index
+          || now - keeper.takenOfferedAt >= period;
+    }
+    Asked last = keeper.out.getLast();
+    return !keeper.failed
+        && last.note().isPresent()
+        && last.index() < index
+        && keeper.out.size() < keeper.overlap.room()
+        && now - last.at() >= Overlap.GAP.toNanos();
   }
 
   private static boolean mayReplace(Keeper keeper, History own, Mark next) {
@@ -247,53 +284,63 @@ final class BoardNotes {
     }
   }
 
-  /**
-   * @param index of the offered mark, or zero for a read
-   */
-  private void ask(Keeper keeper, NoteCall call, long index) {
-    keeper.busy = true;
-    keeper.askedAt = loop.nanoTime();
+  private void ask(Keeper keeper, Asked asked) {
+    keeper.out.add(asked);
+    keeper.askedAt = asked.at();
     if (keeper.owesSince == null) {
-      keeper.owesSince = keeper.askedAt;
+      keeper.owesSince = asked.at();
     }
     keeper.link.call(
         NoteCall.METHOD,
-        call.toBytes(),
+        asked.call().toBytes(),
         TIMEOUT,
         result -> {
-          keeper.busy = false;
-          if (keepers.contains(keeper)) {
-            heard(keeper, call, index, result);
+          if (keepers.contains(keeper) && keeper.out.contains(asked)) {
+            // An answer outdates any to an earlier call.
+            keeper.out.removeIf(earlier -> earlier.at() - asked.at() <= 0);
+            heard(keeper, asked, result);
           }
         });
   }
 
-  private void heard(Keeper keeper, NoteCall call, long index, RpcResult result) {
+  private void heard(Keeper keeper, Asked asked, RpcResult result) {
+    long now = loop.nanoTime();
     boolean older = result.equals(RpcResult.NotDone.UNKNOWN_METHOD);
     if (older || result instanceof RpcResult.Reply) {
-      keeper.owesSince = null;
+      keeper.owesSince = keeper.out.isEmpty() ? null : now;
     }
     if (!(result instanceof RpcResult.Reply(byte[] body))
         || body.length > NoteCall.MAX_NOTE_BYTES) {
       keeper.failed = true;
-      keeper.restsUntil = loop.nanoTime() + (older ? RENEWAL_NANOS : PAUSE_NANOS);
+      keeper.restsUntil = now + (older ? RENEWAL_NANOS : PAUSE_NANOS);
       return;
     }
     Bytes held = Bytes.wrap(body);
+    boolean taken = asked.note().isPresent() && held.equals(asked.call().offered());
+    keeper.overlap.noteRoundTrip(now - asked.at());
     keeper.held = held;
-    stillness.sawNote(keeper.link.node(), held, keeper.askedAt);
-    keeper.note = decrypted(held);
-    keeper.failed = index > 0 && !held.equals(call.offered());
+    stillness.sawNote(keeper.link.node(), held, asked.at());
+    keeper.note = taken ? asked.note() : decrypted(held);
+    keeper.failed = asked.note().isPresent() && !taken;
     if (keeper.failed) {
       // Or a liar that takes nothing would be asked without end.
-      keeper.restsUntil = loop.nanoTime() + PAUSE_NANOS;
-    } else if (index > 0) {
-      keeper.takenIndex = index;
-      keeper.takenOfferedAt = keeper.askedAt;
-      takenByEnough = Math.max(takenByEnough, indexAt(ENOUGH));
-      takenByMost = Math.max(takenByMost, indexAt(Genesis.QUORUM));
+      keeper.restsUntil = now + PAUSE_NANOS;
     }
-    answered.run();
+    if (!taken || take(keeper, asked)) {
+      answered.run();
+    }
+  }
+
+  /** Says whether anything may follow from it. Of a round's seven answers, most change nothing. */
+  private boolean take(Keeper keeper, Asked asked) {
+    boolean renews = keeper.takenIndex == 0 || keeper.takenIndex == asked.index();
+    keeper.takenIndex = asked.index();
+    keeper.takenOfferedAt = asked.at();
+    long before = takenByEnough + takenByMost;
+    takenByEnough = Math.max(takenByEnough, indexAt(ENOUGH));
+    takenByMost = Math.max(takenByMost, indexAt(Genesis.QUORUM));
+    long offered = keeper.out.isEmpty() ? asked.index() : keeper.out.getLast().index();
+    return renews || takenByEnough + takenByMost > before || offered < wanted;
   }
 
   private long indexAt(int nodes) {

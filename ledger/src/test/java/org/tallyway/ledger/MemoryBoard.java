@@ -3,12 +3,14 @@ package org.tallyway.ledger;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.tallyway.client.board.marks.AttestedMark;
@@ -54,6 +56,9 @@ final class MemoryBoard {
   /** These callers get no answer about blocks. */
   final Set<String> unanswered = new HashSet<>();
 
+  /** How long each sync of a note takes. */
+  Duration sync = Duration.ZERO;
+
   int noteCalls;
   boolean keepsMarks;
   int writes;
@@ -81,7 +86,30 @@ final class MemoryBoard {
 
   void startOn(String node, MemoryDirectory disk) {
     disks.put(node, disk);
-    keepers.put(node, new NoteKeeper(loop, loop, disk::open, (_, _) -> true));
+    keepers.put(node, new NoteKeeper(loop, syncerOf(disk), disk::open, (_, _) -> true));
+  }
+
+  /** Runs one task at a time, and is slow only for those that write. */
+  private Executor syncerOf(MemoryDirectory disk) {
+    var tasks = new ArrayDeque<Runnable>();
+    return task -> {
+      tasks.add(task);
+      if (tasks.size() == 1) {
+        loop.schedule(sync, () -> runAll(tasks, disk));
+      }
+    };
+  }
+
+  private void runAll(ArrayDeque<Runnable> tasks, MemoryDirectory disk) {
+    long before = sizeOf(disk);
+    tasks.remove().run();
+    if (!tasks.isEmpty()) {
+      loop.schedule(sizeOf(disk) == before ? Duration.ZERO : sync, () -> runAll(tasks, disk));
+    }
+  }
+
+  private static long sizeOf(MemoryDirectory disk) {
+    return disk.names().stream().mapToLong(name -> disk.open(name).size()).sum();
   }
 
   /** The last that the node was offered. */

@@ -284,4 +284,5 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [a-simulator-with-costs](a-simulator-with-costs.md) | Work is charged where a process meets its world, under the real HTTP stack, and how that compares with measured stalls. |
 | [a-file-bank-in-the-simulator](a-file-bank-in-the-simulator.md) | The file adapter's worker is a real thread in lockstep, on a folder that stops between calls. |
 | [orders-say-what-they-saw](orders-say-what-they-saw.md) | Why a late order is compared with the shard's own position. |
+| [marks-that-overlap](marks-that-overlap.md) | A grant no longer waits behind the last one's witnesses, and why it still waits for its commit first. |
 | [grants-outlast-a-site](grants-outlast-a-site.md) | Each grant waits for four board nodes, and what that costs. |

@@ -409,3 +409,15 @@ Its new test of linked rows demanded `executed` for all 160. At a load average o
 `returnsBut` now gives words whose names hold a turn, so three tests read it through `BankSite.returnsAt`, which leaves that out. They expect the same.
 `LaterReportsTest.theLedgerHearsOfAThirdWordUnlessItMayBeTheFirstAgain` first lets the ledger hear of the late execution, for which a return now waits.
 `RunningBooks` also draws payments that name an earlier try, which shifts its other draws. Its seeds and assertions are the same.
+
+## No grant without the board's notes
+
+These expected grants beside a board that was out of reach, which is [what paid twice](grants-outlast-a-site.md#the-first-fix-still-paid-twice).
+
+| Test | Now |
+| --- | --- |
+| `SiteSnapshotTest.besideAnotherPartysWatch…`, `withOnlyItsOwnWatches…` | The first is gone. The second holds for any watches. |
+| Four of `BoardMarkTest`, in which only a watch remembers a grant | The board's nodes take the notes, and then lose them. The assertions are the same. |
+| `BoardMarkTest.grantsEndOneLease…`, three of `RollbackTest` | The board makes no block and has four or five nodes, where it had none. The assertions are the same. |
+| `LoneWitnessTest.noGrantLeavesOnOneWatch…` | The last grant follows the board's return too. |
+| Two of `ResumedCopyTest` | The original pays on notes before it is cut off, and not after. The second also asserts that the copy is never resumed beside an idle original. |

@@ -1,0 +1,41 @@
+# Marks that overlap
+
+## The problem
+
+With sites 30 ms apart, the witnessing of a grant took 55 to 60 ms, against a floor of one round trip.
+A watch had one call at the leader, and a board node one note on its way. A grant waited for the one under way, and then for its own. It needs the slower of the two kinds, so it waited nearly two round trips.
+
+## What was built
+
+| Change | How |
+| --- | --- |
+| Notes overlap | A note names the last offer as the one that it replaces. Calls on a connection keep their order, and if one is lost the rest change nothing. A board node of 0.5.0 takes them as they are. |
+| A board node syncs once for all the notes that have gathered | Otherwise a far node with a slow disk would queue a sync for each. |
+| A far watch keeps several calls at a busy leader | Each mark uses one, and its confirmation brings the next. A leader of 0.5.0 answers them all at once, which is harmless. |
+| `Overlap` goes by the quickest round trip | Under 10 ms, one mark is on its way as before. So a busy disk or processor gets no more calls or syncs. |
+| The leader reviews its waits only for a note's answer that changes something | Two of a round's seven do. It no longer decrypts its own notes either. |
+
+## What each gains
+
+`FarWitnessesTest`, in simulated time: 500 claims, 1 to 11 ms apart, with commits and syncs that take no time. The floor is 30 ms.
+
+| 30 ms away | Before: mean, longest, ms | After |
+| --- | --- | --- |
+| the watches | 47.6, 67 | 33.3, 38 |
+| the board's nodes | 48.5, 68 | 33.0, 38 |
+| both | 53.4, 67 | 32.6, 40 |
+| both, and a third watch and three nodes are lost for 5 s and return | longest 68 | longest under 45 |
+
+**The cost:** a far watch or board node now syncs for each round of grants, as a near one always did: at most 200 times a second for a shard, where it was about 30.
+
+## What was not built
+
+These were only reasoned about.
+
+| Option | Why not |
+| --- | --- |
+| **Give the mark out beside the commit,** which would save the last 30 ms | A witness would hold a mark of an entry that may never commit. After a power cut the shard lacks that entry, and cannot tell this from a rollback past a grant. Every power cut under load would need a person. |
+| The same, with the entry's claims in the mark, so that a cold shard can put just those in doubt | It is safe, but makes each witness and board node a replica of the log's tail. A note has 128 bytes, and the parties upgrade when they choose. |
+| A follower gives the mark to the holders in its own site, once it and the leader have synced the entry | It is safe in a group of three, and saves the 30 ms with no new knowledge outside. But each note then has two writers, and its swap is what keeps two copies of a shard from both granting. It needs the model redone. This is the next step. |
+| The leader streams marks as parts of one reply | It needs a new call beside the old one, and three messages for each mark. |
+| Judge the distance by how long a watch's own calls take | The leader holds them, so more calls would look like more distance. |

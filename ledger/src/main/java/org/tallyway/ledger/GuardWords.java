@@ -78,8 +78,8 @@ final class GuardWords {
   }
 
   static String boardOutOfReach(int shard) {
-    return "Ledger shard %d has not reached the board for %d s, so it grants no payment. %s"
-        .formatted(shard, Lease.LENGTH.toSeconds(), REACH_THE_BOARD);
+    return "Ledger shard %d has not reached the board for some seconds, so it grants no payment. %s"
+        .formatted(shard, REACH_THE_BOARD);
   }
 
   static String slowWitness(String watch, int shard) {

@@ -2,6 +2,7 @@ package org.tallyway.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -102,6 +103,40 @@ class UncopiedOrdersTest extends WitnessedShard {
     assertThat(facts()).containsExactly(Fact.Kind.EXECUTED, Fact.Kind.CANCELLED);
   }
 
+  /** The leader asks for facts to be closed while the cancellation is still on its way. */
+  @Test
+  void alsoOneThatComesJustAsTheWatchesStop() {
+    assertThat(claim(0)).isEqualTo(GRANTED);
+    settle(new Settlement(slot(0), heldAttempt(0), Settlement.Ending.EXECUTED));
+    group.stall();
+    down.addAll(pinned);
+    outside.schedule(Duration.ofMillis(300), group::flow);
+    assertThat(cancelAndWait(1)).isEqualTo(UNWITNESSED);
+
+    assertThat(claim(2)).isEqualTo(GRANTED);
+    settle(new Settlement(slot(2), heldAttempt(2), Settlement.Ending.EXECUTED));
+    pause();
+    assertThat(facts()).containsExactly(Fact.Kind.EXECUTED, Fact.Kind.EXECUTED);
+
+    down.remove("west");
+    pause();
+    assertThat(look(1)).isEqualTo(CANCELLED);
+    var _ = facts();
+    pause();
+    assertThat(cancelledInFacts()).containsExactly(1);
+  }
+
+  @Test
+  void ordersWithoutEndKeepNoCopiedCancellationWaiting() {
+    network.setLinkDelay((_, to) -> pinned.contains(to) ? Duration.ofMillis(300) : Duration.ZERO);
+    for (int slot = 0; slot < 100; slot++) {
+      var _ = present(slot, new Presentation.Cancel());
+      clock.runFor(Duration.ofMillis(50));
+    }
+
+    assertThat(cancelledInFacts()).contains(0, 20, 40).doesNotContain(99);
+  }
+
   private Optional<SlotState> cancelAndWait(long slot) {
     var _ = present(slot, new Presentation.Cancel());
     pause();
@@ -124,8 +159,19 @@ class UncopiedOrdersTest extends WitnessedShard {
   }
 
   private List<Fact.Kind> facts() {
+    return listed().stream().map(Fact::kind).toList();
+  }
+
+  private List<Integer> cancelledInFacts() {
+    return listed().stream()
+        .filter(fact -> fact.kind() == Fact.Kind.CANCELLED)
+        .flatMap(fact -> fact.offsets().stream().boxed())
+        .toList();
+  }
+
+  private List<Fact> listed() {
     var page = new CompletableFuture<Optional<ShardFacts>>();
     gateway.facts(0, new ShardFacts.Query(0, FactPosition.START), page::complete);
-    return clock.await(page).orElseThrow().facts().stream().map(Fact::kind).toList();
+    return clock.await(page).orElseThrow().facts();
   }
 }

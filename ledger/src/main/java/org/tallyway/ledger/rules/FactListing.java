@@ -51,10 +51,12 @@ public record FactListing(ClaimStore store, Spending spending, Witnessing witnes
         read.size() >= IN_PAGE);
   }
 
+  /** Only a resumption numbers a cancellation that no watch may have, and it ends the epoch. */
   private boolean isWitnessed(Facts.Closed closed) {
     List<Fact> facts = closed.facts();
     return witnessed.covers(closed.index())
-        && (facts.stream().noneMatch(fact -> fact.kind() == Fact.Kind.CANCELLED)
+        && (closed.end().epoch() == store.facts().epoch()
+            || facts.stream().noneMatch(fact -> fact.kind() == Fact.Kind.CANCELLED)
             || witnessed.coversOrders(closed.index()))
         && (facts.stream().noneMatch(Fact::tellsOfMoneyBack)
             || witnessed.coversReturns(closed.index()));

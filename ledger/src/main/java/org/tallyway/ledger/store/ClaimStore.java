@@ -156,14 +156,14 @@ public final class ClaimStore {
   }
 
   public void closeFacts(long utcMs) {
-    facts.close(utcMs, returns.lastNumber(), true);
+    facts.close(utcMs, returns.lastNumber());
   }
 
   /**
    * A cancellation that may not be told yet gets no number, or all later facts would wait for it.
    */
   public void closeFacts(long utcMs, long linksCopied) {
-    facts.close(utcMs, returns.lastNumber(), linksCopied >= orders.count());
+    facts.closeCopied(utcMs, returns.lastNumber(), orders.count(), linksCopied);
   }
 
   public Returns returns() {

@@ -64,6 +64,11 @@ public final class Facts {
   /** Each run's open facts, oldest first. */
   private final Map<Run, List<Fact>> open = new LinkedHashMap<>();
 
+  /** The open cancellations that all lie within the first {@link #linksAwaited} orders. */
+  private final Map<Run, Fact> awaiting = new LinkedHashMap<>();
+
+  private long linksAwaited;
+
   private final List<Closed> unwritten = new ArrayList<>();
   private final Map<Integer, Deque<Closed>> recent = new HashMap<>();
   private long lastOldChange = Long.MAX_VALUE;
@@ -115,6 +120,14 @@ public final class Facts {
           case REJECTED -> Fact.Kind.REJECTED;
           case CANCELLED -> Fact.Kind.CANCELLED;
         };
+    Fact awaited = awaiting.get(run);
+    if (kind == Fact.Kind.CANCELLED && awaited != null) {
+      // It may have been reopened, and this order is a later one.
+      awaited.offsets().clear(offset);
+      if (awaited.offsets().isEmpty()) {
+        awaiting.remove(run);
+      }
+    }
     List<Fact> ofRun = open.getOrDefault(run, List.of());
     // It may join no fact that lies before another of the same slot.
     for (int i = ofRun.size() - 1; i >= 0 && !ofRun.get(i).offsets().get(offset); i--) {
@@ -140,24 +153,56 @@ public final class Facts {
    * Numbers and dates the open facts.
    *
    * @param lastChange the number of the last change to returns
-   * @param cancellationsToo if not, they stay open
    */
-  void close(long utcMs, long lastChange, boolean cancellationsToo) {
-    List<Fact> held = cancellationsToo ? List.of() : takeCancellations();
+  void close(long utcMs, long lastChange) {
     lastOldChange = Math.min(lastOldChange, lastChange);
     lastUtcMs = Math.clamp(utcMs, 0, Decoder.MAX_NUMBER);
     closeAsOfLastTime();
-    held.forEach(this::add);
   }
 
-  /** Takes them out of the open facts, with all that follows them for the same slots. */
-  private List<Fact> takeCancellations() {
+  /**
+   * The same, but a cancellation stays open until a watch has a copy. Those that stay are awaited
+   * in batches, so that later orders keep none waiting for ever.
+   *
+   * @param links how many the chain of orders has
+   */
+  void closeCopied(long utcMs, long lastChange, long links, long linksCopied) {
+    if (linksCopied >= links) {
+      close(utcMs, lastChange);
+      return;
+    }
+    boolean batchIsCopied = linksCopied >= linksAwaited;
+    Map<Run, Fact> batch = new LinkedHashMap<>(awaiting);
+    List<Fact> held = takeCancellations(batchIsCopied ? batch : Map.of());
+    close(utcMs, lastChange);
+    held.forEach(this::add);
+    if (batchIsCopied || batch.isEmpty()) {
+      linksAwaited = links;
+      held.stream().filter(fact -> fact.kind() == Fact.Kind.CANCELLED).forEach(this::await);
+    } else {
+      awaiting.putAll(batch);
+    }
+  }
+
+  private void await(Fact cancelled) {
+    awaiting
+        .computeIfAbsent(cancelled.run(), _ -> cancelled.about(new BitSet()))
+        .offsets()
+        .or(cancelled.offsets());
+  }
+
+  /** Takes all but some out of the open facts, with all that follows them for the same slots. */
+  private List<Fact> takeCancellations(Map<Run, Fact> but) {
     var taken = new ArrayList<Fact>();
     for (List<Fact> ofRun : open.values()) {
       var cancelled = new BitSet();
       for (Fact fact : ofRun) {
         if (fact.kind() == Fact.Kind.CANCELLED) {
           cancelled.or(fact.offsets());
+          Fact spared = but.get(fact.run());
+          if (spared != null) {
+            cancelled.andNot(spared.offsets());
+          }
         }
         var part = (BitSet) fact.offsets().clone();
         part.and(cancelled);
@@ -187,6 +232,7 @@ public final class Facts {
       }
     }
     open.clear();
+    awaiting.clear();
     for (List<Fact> all : byLane.values()) {
       for (int from = 0; from < all.size(); from += IN_RECORD) {
         keep(List.copyOf(all.subList(from, Math.min(all.size(), from + IN_RECORD))));
@@ -223,6 +269,9 @@ public final class Facts {
       var out =
           new Encoder().u8(Wire.VERSION).number(lastOldChange).number(lastNumber).number(lastUtcMs);
       out.list(open.values().stream().flatMap(List::stream).toList());
+      if (!awaiting.isEmpty()) {
+        out.number(linksAwaited).list(List.copyOf(awaiting.values()));
+      }
       batch.put(Keys.OPEN_FACTS.first(), out.toArray());
     }
   }
@@ -231,7 +280,12 @@ public final class Facts {
     lastOldChange = in.number();
     lastNumber = in.number();
     lastUtcMs = in.number();
-    return in.list(in.remaining(), Fact::decode);
+    List<Fact> facts = in.list(in.remaining(), Fact::decode);
+    if (in.remaining() > 0) {
+      linksAwaited = in.number();
+      in.list(in.remaining(), Fact::decode).forEach(this::await);
+    }
+    return facts;
   }
 
   /** A rejection's grounds are kept after its ending, so only now can they part its slots. */

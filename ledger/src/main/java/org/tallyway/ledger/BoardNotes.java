@@ -1,8 +1,8 @@
 package org.tallyway.ledger;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -75,7 +75,7 @@ final class BoardNotes {
     final Overlap overlap = new Overlap();
 
     /** The calls that it has yet to answer, in their order. */
-    final ArrayDeque<Asked> out = new ArrayDeque<>();
+    final List<Asked> out = new ArrayList<>();
 
     boolean failed;
     long askedAt;
@@ -245,8 +245,7 @@ final class BoardNotes {
     return !keeper.failed
         && last.note().isPresent()
         && last.index() < index
-        && keeper.out.size() < keeper.overlap.room()
-        && now - last.at() >= Overlap.GAP.toNanos();
+        && keeper.out.size() < keeper.overlap.room();
   }
 
   private static boolean mayReplace(Keeper keeper, History own, Mark next) {
@@ -297,7 +296,7 @@ final class BoardNotes {
         result -> {
           if (keepers.contains(keeper) && keeper.out.contains(asked)) {
             // An answer outdates any to an earlier call.
-            keeper.out.removeIf(earlier -> earlier.at() - asked.at() <= 0);
+            keeper.out.subList(0, keeper.out.indexOf(asked) + 1).clear();
             heard(keeper, asked, result);
           }
         });
@@ -349,12 +348,15 @@ final class BoardNotes {
 
   /** The greatest value that so many of the nodes which have taken a mark reach. */
   private Optional<Long> greatest(int nodes, ToLongFunction<Keeper> value) {
-    return keepers.stream()
-        .filter(keeper -> keeper.takenIndex > 0)
-        .map(value::applyAsLong)
-        .sorted(Comparator.reverseOrder())
-        .skip(nodes - 1L)
-        .findFirst();
+    long[] values = new long[keepers.size()];
+    int count = 0;
+    for (Keeper keeper : keepers) {
+      if (keeper.takenIndex > 0) {
+        values[count++] = value.applyAsLong(keeper);
+      }
+    }
+    Arrays.sort(values, 0, count);
+    return count < nodes ? Optional.empty() : Optional.of(values[count - nodes]);
   }
 
   /** No two are alike, so that a reader sees each renewal of the lease, even an idle shard's. */

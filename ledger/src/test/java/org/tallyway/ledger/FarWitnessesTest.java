@@ -76,6 +76,18 @@ class FarWitnessesTest extends WitnessedShard {
   }
 
   @Test
+  void howeverManyRoundsThereAreANodeGetsANoteOnlyEveryFiveMilliseconds() {
+    settleDown();
+    int before = board.noteCalls;
+    for (int i = 0; i < 1000; i++) {
+      claimInBackground(_ -> {});
+      clock.runFor(Duration.ofMillis(1));
+    }
+
+    assertThat(board.noteCalls - before).isLessThanOrEqualTo(201 * NAMES.size());
+  }
+
+  @Test
   void aFarNodeSyncsTheNotesThatGatherTogether() {
     moveAway(NAMES);
     settleDown();

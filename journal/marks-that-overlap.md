@@ -13,7 +13,8 @@ A watch had one call at the leader, and a board node one note on its way. A gran
 | A board node syncs once for all the notes that have gathered | Otherwise a far node with a slow disk would queue a sync for each. |
 | A far watch keeps several calls at a busy leader | Each mark uses one, and its confirmation brings the next. A leader of 0.5.0 answers them all at once, which is harmless. |
 | `Overlap` goes by the quickest round trip | Under 10 ms, one mark is on its way as before. So a busy disk or processor gets no more calls or syncs. |
-| The leader reviews its waits only for a note's answer that changes something | Two of a round's seven do. It no longer decrypts its own notes either. |
+| A shard asks for a mark at most every 5 ms | On 41 machines its leader's loop was 69% busy, mostly with rounds and messages. A near holder had been given a mark for every round. |
+| Most answers only let replies leave | The whole review runs every 20 ms while all is well. Five of a round's seven notes change nothing, and cost none. The leader no longer decrypts its own notes. |
 
 ## What each gains
 
@@ -21,12 +22,12 @@ A watch had one call at the leader, and a board node one note on its way. A gran
 
 | 30 ms away | Before: mean, longest, ms | After |
 | --- | --- | --- |
-| the watches | 47.6, 67 | 33.3, 38 |
-| the board's nodes | 48.5, 68 | 33.0, 38 |
-| both | 53.4, 67 | 32.6, 40 |
+| the watches | 47.6, 67 | 32.9, 38 |
+| the board's nodes | 48.5, 68 | 33.1, 38 |
+| both | 53.4, 67 | 33.7, 38 |
 | both, and a third watch and three nodes are lost for 5 s and return | longest 68 | longest under 45 |
 
-**The cost:** a far watch or board node now syncs for each round of grants, as a near one always did: at most 200 times a second for a shard, where it was about 30.
+**The cost:** a far watch or board node now syncs up to 200 times a second for a shard, where it was about 30. A near one does so no more often, where it had no bound. A grant may wait up to 5 ms for the next mark.
 
 ## What was not built
 

@@ -16,7 +16,7 @@
 
 **A tester then found two faults in the fix,** both while no watch ran.
 
-- The facts stopped at an unconfirmed cancellation, and so did the lane's returns. I had counted that as a cost. Such a cancellation now gets no number until it is copied, once the upgrade is finished. **That is only half a fix.** It holds in the rig, but the tester's script still fails. It cancels just after it has killed the watches. My guess, untested: the leader still hears a watch for a second, and so numbers the cancellation, as it must for those that orders without end would starve.
+- The facts stopped at an unconfirmed cancellation, and so did the lane's returns. I had counted that as a cost. Such a cancellation now gets no number until it is copied, once the upgrade is finished. That left [a race](cancellation-holds-up-later-facts.md).
 - Before the finish, the copied count is not replicated, so a new leader called cancellations `unknown` that 0.5.0 had confirmed. An upgrade from 0.4.0 also confirmed no cancellation until its watches were upgraded, as `UpgradeTest` showed. So the whole rule now begins at the finish.
 
 A replica that had restarted since an unconfirmed order said the same of every older cancellation, which it cannot date. It now reads from the uncopied links which slots are in question.

@@ -19,8 +19,8 @@ import org.tallyway.runtime.rpc.RpcRequest;
 import org.tallyway.runtime.store.AppendFile;
 
 /**
- * A board node's side of a {@link NoteCall}. It needs no other node, and no block. Calls
- * that gather during a sync share the next.
+ * A board node's side of a {@link NoteCall}. It needs no other node, and no block. Calls that
+ * gather during a sync share the next.
  */
 public final class NoteKeeper implements AutoCloseable {
   /** Named as a witness's files are, so that a restore leaves old notes out too. */

@@ -27,9 +27,9 @@ import org.tallyway.runtime.rpc.RpcResult;
 /**
  * The notes of a shard's mark that each board node keeps by itself, without a block. A leader
  * replaces only a note that it has read and that its own history covers, or its own last offer,
- * which a far node may not have answered yet. Notes are encrypted, so a
- * node that lies can hide one, and cannot invent one. See journal/notes-beside-the-blocks.md and
- * ledger/model/notes.py. On the replica's loop.
+ * which a far node may not have answered yet. Notes are encrypted, so a node that lies can hide
+ * one, and cannot invent one. See journal/notes-beside-the-blocks.md and ledger/model/notes.py. On
+ * the replica's loop.
  */
 final class BoardNotes {
   /** With the four that a cold shard asks, these share three: a liar, an old disk and one more. */
@@ -180,7 +180,9 @@ final class BoardNotes {
   /** Whether so many nodes have long owed an answer that no grant can leave. */
   boolean areSilentFor(long nanos) {
     long now = loop.nanoTime();
-    return keepers.stream().filter(its -> its.owesSince != null && now - its.owesSince > nanos).count()
+    return keepers.stream()
+            .filter(its -> its.owesSince != null && now - its.owesSince > nanos)
+            .count()
         > Genesis.PARTIES - Genesis.QUORUM;
   }
 

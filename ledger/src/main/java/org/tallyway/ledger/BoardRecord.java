@@ -257,7 +257,8 @@ final class BoardRecord {
   void reviewNotes(History own, Optional<Mark> sure, long wantedIndex) {
     if (held == null) {
       // A read waits for the board's leader, which may have been lost with the shard's.
-      notes.review(own, sure, this::noteForNodes, wantedIndex, BoardNotes.Replacing.OF_THIS_GENERATION);
+      notes.review(
+          own, sure, this::noteForNodes, wantedIndex, BoardNotes.Replacing.OF_THIS_GENERATION);
     } else if (held.keepsMarks()) {
       notes.review(
           own,
@@ -299,10 +300,7 @@ final class BoardRecord {
   private MarkNote noteOf(Mark mark, boolean notesCount) {
     ClaimStore own = store.get();
     return new MarkNote(
-        mark,
-        own.returns().lastNumber(),
-        Optional.of(own.orders().head()),
-        notesCount);
+        mark, own.returns().lastNumber(), Optional.of(own.orders().head()), notesCount);
   }
 
   /** Whether a cold shard would wait for the notes. They repeat what the block says of that. */

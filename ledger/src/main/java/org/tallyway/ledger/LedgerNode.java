@@ -64,11 +64,7 @@ public final class LedgerNode {
                 storeWorker,
                 earlyReceiptsIn(config.dataDir()),
                 () ->
-                    Pins.of(
-                        context.trust().nodes(Role.WATCH),
-                        own,
-                        pins::counts,
-                        pins::isRuledOut),
+                    Pins.of(context.trust().nodes(Role.WATCH), own, pins::counts, pins::isRuledOut),
                 board,
                 new SecureRandom(),
                 context.metrics()),

@@ -12,8 +12,8 @@ import org.tallyway.protocol.wire.Wire;
  *
  * @param returns the number of the last change to its returns, as of the mark or later
  * @param orders the head of its chain of orders, as of the same time. Release 0.4.0 wrote none.
- * @param notesCount whether grants may rest on {@link BoardNotes}. A block decides that, and
- *     never takes it back. A node's note repeats the block's word.
+ * @param notesCount whether grants may rest on {@link BoardNotes}. A block decides that, and never
+ *     takes it back. A node's note repeats the block's word.
  */
 record MarkNote(Mark mark, long returns, Optional<Head> orders, boolean notesCount)
     implements Wire {

@@ -18,9 +18,7 @@ import org.tallyway.runtime.config.Node;
  * @param ruledOut whether most replicas of a shard have said that they do not pin a key
  */
 public record Pins(
-    Map<String, PublicKey> counted,
-    List<PublicKey> uncounted,
-    Predicate<PublicKey> ruledOut) {
+    Map<String, PublicKey> counted, List<PublicKey> uncounted, Predicate<PublicKey> ruledOut) {
   /**
    * @param listed the trust file's watches
    * @param own the keys in this replica's settings

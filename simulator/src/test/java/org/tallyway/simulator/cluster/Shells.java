@@ -253,10 +253,7 @@ final class Shells {
                 life.disk.directory(life.dataDir.resolve(Ledger.EARLY_RECEIPTS)),
                 () ->
                     Pins.of(
-                        life.deployment.trust().nodes(Role.WATCH),
-                        Set.of(),
-                        _ -> true,
-                        _ -> false),
+                        life.deployment.trust().nodes(Role.WATCH), Set.of(), _ -> true, _ -> false),
                 () -> life.host.heard().nodes(Role.BOARD).stream().map(Node::name).toList(),
                 life.random,
                 life.metrics));

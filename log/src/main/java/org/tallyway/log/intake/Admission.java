@@ -29,7 +29,7 @@ final class Admission {
   /** A longer round would keep its loop from answering, for the sake of one wake-up. */
   private static final int MOST_ON_LOOP = 64;
 
-  private final Executor workers;
+  private final CashOutsFirst workers;
   private final FileRoom fileRoom;
   private final BiConsumer<Call, Executor> rounds;
   private final Stage stage;
@@ -48,7 +48,7 @@ final class Admission {
       FileRoom fileRoom,
       int inHandLimit,
       BiConsumer<Call, Executor> rounds) {
-    this.workers = workers;
+    this.workers = new CashOutsFirst(workers);
     this.fileRoom = fileRoom;
     this.rounds = rounds;
     int waiting = Math.max(inHandLimit, CASH_OUTS_INSIDE);
@@ -73,11 +73,12 @@ final class Admission {
         return;
       }
     }
+    Executor thread = workers.at(call.urgency());
     stage.offer(
         call.urgency(),
         new Stage.Job(
             count,
-            () -> workers.execute(() -> rounds.accept(inside, workers)),
+            () -> thread.execute(() -> rounds.accept(inside, thread)),
             () -> call.loop().dispatch(() -> refuse(call))));
   }
 

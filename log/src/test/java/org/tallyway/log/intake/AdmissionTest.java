@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.tallyway.client.log.DecisionResult;
@@ -31,9 +32,10 @@ class AdmissionTest {
   private final FileRoom room = new FileRoom(clock::nanoTime, () -> distance);
   private final Deque<Call> inside = new ArrayDeque<>();
   private final List<Answer> answers = new ArrayList<>();
+  private Executor workers = Runnable::run;
   private final Admission door =
       new Admission(
-          Runnable::run, clock::nanoTime, room, IN_HAND_LIMIT, (call, _) -> inside.add(call));
+          task -> workers.execute(task), clock::nanoTime, room, IN_HAND_LIMIT, (call, _) -> inside.add(call));
 
   @Test
   void aFileWaitsAtTheDoorAndACashOutPassesIt() {
@@ -47,6 +49,34 @@ class AdmissionTest {
     assertThat(rowsInside()).isEqualTo(ahead + 1);
     finish(Integer.MAX_VALUE);
     assertThat(answers).hasSize(20_002).containsOnly(ISSUED);
+  }
+
+  @Test
+  void aLongRoundOfCashOutsPassesTheFilesRoundsThatWaitForAWorker() {
+    Deque<Runnable> queued = new ArrayDeque<>();
+    offer(Priority.BULK, 20_000);
+    finish(35);
+    workers = queued::add;
+    finish(rowsInside() / 250);
+    assertThat(queued).hasSizeGreaterThan(10);
+    assertThat(inside).isEmpty();
+
+    offer(Priority.INSTANT, 200);
+    queued.remove().run();
+
+    assertThat(inside).extracting(Call::priority).containsExactly(Priority.INSTANT);
+  }
+
+  @Test
+  void aFileStillGetsAWorkerWhileCashOutsWantThemAll() {
+    Deque<Runnable> queued = new ArrayDeque<>();
+    workers = queued::add;
+    offer(Priority.INSTANT, 10_000);
+    offer(Priority.BULK, 250);
+
+    IntStream.range(0, 10).forEach(_ -> queued.remove().run());
+
+    assertThat(inside).extracting(Call::priority).containsOnlyOnce(Priority.BULK);
   }
 
   @Test

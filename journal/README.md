@@ -143,6 +143,7 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [dealing-out-doubts](dealing-out-doubts.md) | The ledger gives each overdue claim to one gateway, so that a slow bank is not buried in enquiries. |
 | [one-way-to-a-slot](one-way-to-a-slot.md) | The lane's leader owns each payout, each row of a round has its own verdict, and a repeat joins its first try. |
 | [beside-a-file](beside-a-file.md) | Where a cash-out waits beside a file: mostly for pauses of the watches. |
+| [the-calm](the-calm.md) | The tail with no fault was the ledger's one loop. What else holds a loop, and what a payment in a list costs. |
 | [one-door](one-door.md) | One door at the leader, counted in payouts, and how wide the HTTP window and a file's room are. |
 | [open-payouts](open-payouts.md) | One table owns each payout from its slot to its outcome. |
 | [one-way-through-a-gateway](one-way-through-a-gateway.md) | Sparse frames, one way to a claim, and the log's own link. |

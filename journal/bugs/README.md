@@ -783,3 +783,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [second-return-reads-paid](second-return-reads-paid.md) | A file bank's second return was ignored, and the wage read paid |
 | [found-return-never-left-the-gateway](found-return-never-left-the-gateway.md) | The return that was to go with an execution never left a real gateway |
 | [pay-naming-an-earlier-try](pay-naming-an-earlier-try.md) | A wage that was paid by hand stayed plainly owed |
+| [ledger-stood-still-as-it-saved](ledger-stood-still-as-it-saved.md) | The ledger stood still each time that it saved its state |

@@ -7,9 +7,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -196,6 +201,78 @@ class KeyValueTest {
     store.write(new Batch().put(unused, KEY));
     assertThat(store.get(unused)).isEqualTo(KEY);
     assertThat(behind.get(unused)).isNull();
+  }
+
+  @Test
+  void aScanSeesTheWaitingWritesInOrderWithoutMakingThem() {
+    var random = new Random(4);
+    var behind = new MemoryKeyValue();
+    var writer = new ArrayList<Runnable>();
+    var store = new WriteBehind(behind, writer::add);
+    var direct = new MemoryKeyValue();
+    for (int step = 0; step < 2000; step++) {
+      var batch = new Batch();
+      for (int change = 0; change < 6; change++) {
+        int first = random.nextInt(30);
+        byte[] key = {(byte) first};
+        byte[] value = key(random);
+        switch (random.nextInt(8)) {
+          case 0 -> batch.deleteRange(key, new byte[] {(byte) (first + random.nextInt(6))});
+          case 1 -> batch.delete(key);
+          case 2, 3 -> batch.putLater(key, () -> value);
+          default -> batch.put(key, value);
+        }
+      }
+      store.write(batch);
+      direct.write(batch);
+      if (random.nextInt(4) == 0) {
+        // As when the writer gets there first.
+        store.flush();
+      }
+      byte[] from = {(byte) random.nextInt(20)};
+      byte[] to = {(byte) (from[0] + random.nextInt(20))};
+      int most = 1 + random.nextInt(12);
+      var written = firstOf(behind, new byte[0], new byte[] {-1}, 100);
+
+      assertThat(firstOf(store, from, to, most)).isEqualTo(firstOf(direct, from, to, most));
+      assertThat(firstOf(behind, new byte[0], new byte[] {-1}, 100)).isEqualTo(written);
+    }
+  }
+
+  /** What a scan in each direction sees, if it stops after so many. */
+  private static List<List<String>> firstOf(KeyValue store, byte[] from, byte[] to, int most) {
+    Function<List<String>, KeyValue.Visitor> into =
+        seen ->
+            (key, value) ->
+                seen.add(Arrays.toString(key) + Arrays.toString(value)) && seen.size() < most;
+    List<List<String>> both = List.of(new ArrayList<>(), new ArrayList<>());
+    store.scan(from, to, into.apply(both.getFirst()));
+    store.scanBackward(from, to, into.apply(both.getLast()));
+    return both;
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aScanDoesNotWaitForAWriteThatIsUnderWay(@TempDir Path directory) {
+    var begun = new Semaphore(0);
+    var mayEnd = new Semaphore(0);
+    Supplier<byte[]> slowValue =
+        () -> {
+          begun.release();
+          mayEnd.acquireUninterruptibly();
+          return KEY;
+        };
+    try (KeyValue behind = RocksKeyValue.open(directory);
+        var writer = Executors.newSingleThreadExecutor()) {
+      var store = new WriteBehind(behind, writer);
+      store.write(new Batch().put(KEY, KEY).putLater(new byte[] {9}, slowValue));
+      begun.acquireUninterruptibly();
+
+      var seen = firstOf(store, KEY, new byte[] {2}, 10);
+      mayEnd.release();
+
+      assertThat(seen).containsExactly(List.of("[1][1]"), List.of("[1][1]"));
+    }
   }
 
   @Test

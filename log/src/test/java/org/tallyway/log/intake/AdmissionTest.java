@@ -35,7 +35,11 @@ class AdmissionTest {
   private Executor workers = Runnable::run;
   private final Admission door =
       new Admission(
-          task -> workers.execute(task), clock::nanoTime, room, IN_HAND_LIMIT, (call, _) -> inside.add(call));
+          task -> workers.execute(task),
+          clock::nanoTime,
+          room,
+          IN_HAND_LIMIT,
+          (call, _) -> inside.add(call));
 
   @Test
   void aFileWaitsAtTheDoorAndACashOutPassesIt() {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Changes that a {@link KeyValue} applies together, in order. For one thread at a time. */
 public final class Batch {
@@ -17,6 +18,15 @@ public final class Batch {
         case DeleteRange range ->
             Arrays.compareUnsigned(range.from(), wanted) <= 0
                 && Arrays.compareUnsigned(wanted, range.to()) < 0;
+      };
+    }
+
+    /** The value of a key that it touches, afterwards. */
+    default byte @Nullable [] result() {
+      return switch (this) {
+        case Put put -> put.value();
+        case PutLater put -> put.value().get();
+        case Delete _, DeleteRange _ -> null;
       };
     }
   }

@@ -2,14 +2,16 @@ package org.tallyway.runtime.store;
 
 import java.nio.file.Path;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A store whose writes are made on another thread, for a loop that cannot wait for a large one. A
- * look-up reads through the waiting writes, and any other call first finishes them, so it behaves
- * just as the store does. A batch must not be changed once it is handed over.
+ * look-up or a scan reads through the waiting writes, and any other call first finishes them, so it
+ * behaves just as the store does. One thread writes and reads, and any may flush. A batch must not
+ * be changed once it is handed over.
  */
 public final class WriteBehind implements KeyValue {
   /** With more batches waiting, the caller writes them, and so cannot outrun the store. */
@@ -18,6 +20,7 @@ public final class WriteBehind implements KeyValue {
   private final KeyValue store;
   private final Executor writer;
   private final Deque<Batch> waiting = new ConcurrentLinkedDeque<>();
+  private volatile boolean metDamage;
 
   public WriteBehind(KeyValue store, Executor writer) {
     this.store = store;
@@ -40,11 +43,7 @@ public final class WriteBehind implements KeyValue {
     for (Batch batch : waiting.reversed()) {
       for (Batch.Change change : batch.changes().reversed()) {
         if (change.touches(key)) {
-          return switch (change) {
-            case Batch.Put put -> put.value();
-            case Batch.PutLater put -> put.value().get();
-            case Batch.Delete _, Batch.DeleteRange _ -> null;
-          };
+          return change.result();
         }
       }
     }
@@ -53,12 +52,12 @@ public final class WriteBehind implements KeyValue {
 
   @Override
   public void scan(byte[] from, byte[] to, Visitor visitor) {
-    current().scan(from, to, visitor);
+    new WaitingChanges(unwritten(), from, to, visitor).scan(store);
   }
 
   @Override
   public void scanBackward(byte[] from, byte[] to, Visitor visitor) {
-    current().scanBackward(from, to, visitor);
+    new WaitingChanges(unwritten(), from, to, visitor).scanBackward(store);
   }
 
   @Override
@@ -83,11 +82,19 @@ public final class WriteBehind implements KeyValue {
     store.close();
   }
 
+  private List<Batch> unwritten() {
+    if (metDamage) {
+      current();
+    }
+    return List.copyOf(waiting);
+  }
+
   private void writeUnlessDamaged() {
     try {
       current();
     } catch (DamagedException damage) {
       // The batch stays, so the next scan or flush meets the damage too, and can report it.
+      metDamage = true;
     }
   }
 

@@ -180,6 +180,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [far-too-high-count-hangs-a-statement](far-too-high-count-hangs-a-statement.md) | A count that was far too high kept `statement` running |
 | [fast-clock-dates-rows-ahead](fast-clock-dates-rows-ahead.md) | One fast clock dated rows in the future |
 | [fast-clock-withdraws-every-file](fast-clock-withdraws-every-file.md) | A gateway with a fast clock withdrew every other's file |
+| [fast-lane-hides-rows](fast-lane-hides-rows.md) | After a lane's clock ran fast, totals and `owed` were short |
 | [fee-line-is-called-a-repeat](fee-line-is-called-a-repeat.md) | A fee that quoted a payment's reference was called a repeat |
 | [feed-cursor-refused-after-restart](feed-cursor-refused-after-restart.md) | A true feed cursor got 400 after a restart |
 | [feed-events-without-id](feed-events-without-id.md) | The feed gave events with no id, and moved past them |

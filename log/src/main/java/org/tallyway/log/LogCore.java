@@ -174,15 +174,10 @@ public final class LogCore {
     if (earlier.exist()) {
       new Copier(lane, working, leaders, threads.readers()).start(world.metrics());
     }
-    PayoutWorld dated =
-        world
-            .payouts()
-            .datedBy(
-                new LaneCalendar(
-                    world.payouts().rules().clock(),
-                    threads.forwarding(),
-                    world.rpc(),
-                    () -> peers(world)));
+    var calendar =
+        new LaneCalendar(
+            world.payouts().rules().clock(), threads.forwarding(), world.rpc(), () -> peers(world));
+    feed.onRise(_ -> feed.current().ifPresent(calendar::observe));
     controls =
         new Controls(
             new Controls.Parts(
@@ -193,7 +188,7 @@ public final class LogCore {
                 world.rpc(),
                 world.nodesOfLane(),
                 () -> feed.latest().map(StatusFeed.Reading::status),
-                dated));
+                world.payouts().datedBy(calendar)));
     PayoutWorld paying = controls.payouts();
     var barring = new Barring(lane, keeper, recovery, loop);
     batches = Batches.start(barring, working, leaders, paying.rules().clock(), threads.readers());

@@ -106,7 +106,10 @@ final class StandInBoard {
   private long height;
   private boolean restored;
 
+  private final Loop loop;
+
   StandInBoard(Loop loop, RandomGenerator random, PublicKey signingKey, int laneCount) {
+    this.loop = loop;
     this.random = random;
     parties = Stream.generate(() -> SigningKey.generate(random)).limit(Genesis.PARTIES).toList();
     genesis =
@@ -297,7 +300,7 @@ final class StandInBoard {
             height,
             blockHash,
             timeMs(),
-            0,
+            RigNode.FOUNDED.plusNanos(loop.nanoTime()).toEpochMilli(),
             standing,
             bondNumber,
             standing == Standing.SUSPENDED ? 0 : 1,

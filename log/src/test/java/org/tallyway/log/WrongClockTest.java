@@ -1,5 +1,6 @@
 package org.tallyway.log;
 
+import org.tallyway.client.records.LanePage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -53,6 +54,25 @@ class WrongClockTest {
 
     assertThat(rig.gateway.paidSlots).containsExactly(young);
     assertThat(engine.needingPerson()).singleElement().matches(payout -> payout.id().equals("old"));
+  }
+
+  /** The book's time never goes back, so its rows would stay out of totals for those hours. */
+  @Test
+  void aLaneWhoseClocksAreAllFastDatesItsRowsByTheBoard() {
+    for (int hours : new int[] {2, 0}) {
+      rig.nodes.forEach(RigNode::crash);
+      rig.nodes.forEach(node -> node.wallClockError = Duration.ofHours(hours));
+      rig.nodes.forEach(RigNode::restart);
+      rig.node(0).lead();
+      rig.run(2);
+      long nowMs = RigNode.FOUNDED.plusNanos(rig.clock.nanoTime()).toEpochMilli();
+      new RigEngine(rig, rig.node(1)).pay(Rig.decision("at " + hours));
+      rig.run(2);
+      LanePage page =
+          rig.clock.await(rig.node(0).core.payouts().pages().page(0, 0, true)).orElseThrow();
+      assertThat(page.decisions().getLast().loggedAtMs()).isBetween(nowMs - 1000, nowMs + 1000);
+      assertThat(page.closedBeforeMs().orElseThrow()).isBetween(nowMs, nowMs + 5000);
+    }
   }
 
   @Test

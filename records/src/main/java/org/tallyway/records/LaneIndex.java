@@ -1,5 +1,6 @@
 package org.tallyway.records;
 
+import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -257,6 +258,12 @@ final class LaneIndex {
 
   boolean hasRowsBefore(long utcMs) {
     return rows.first(0, utcMs, _ -> true).isPresent();
+  }
+
+  OptionalLong firstRowFrom(long utcMs) {
+    return rows.first(utcMs, Decoder.MAX_NUMBER, _ -> true).stream()
+        .mapToLong(row -> row.key().atMs())
+        .findFirst();
   }
 
   /** The time must be the start of a day. Nobody may read meanwhile. */

@@ -23,6 +23,9 @@ import org.tallyway.runtime.store.KeyValue;
 final class Lanes implements AutoCloseable {
   private static final long MOST_LAG_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** More than a lane's time can be ahead of the board's. */
+  private static final long MOST_LEAD_MS = Duration.ofSeconds(20).toMillis();
+
   /** For a lane to show what was logged just before a search. */
   private static final long MOMENT_NANOS = Duration.ofMillis(50).toNanos();
 
@@ -159,10 +162,24 @@ final class Lanes implements AutoCloseable {
             if (closedBefore(each) < untilMs) {
               throw Problem.unavailable(each.whyBehind());
             }
+            refuseIfAhead(each.index(), untilMs);
           }
           return read.apply(
               indexes(), new Coverage(Instant.ofEpochMilli(untilMs), untilMs == toMs));
         });
+  }
+
+  /**
+   * A lane whose time has run ahead dates all that it logs at that time. So if its next row is in
+   * the future, that may have been logged at any moment since the row before.
+   */
+  private static void refuseIfAhead(LaneIndex lane, long untilMs) {
+    long nextMs = lane.firstRowFrom(untilMs).orElse(0);
+    if (nextMs > System.currentTimeMillis() + MOST_LEAD_MS) {
+      throw Problem.unavailable(
+          "Lane %d has rows that are dated %s, which has not come by the index's clock, and they may belong in this answer. Set the clocks. Then ask about an earlier time, use the search, or wait until then."
+              .formatted(lane.lane(), Instant.ofEpochMilli(nextMs)));
+    }
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.tallyway.records;
 
+import org.tallyway.client.records.OpenList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -264,6 +265,28 @@ class AnswersTest {
     retention = atMost -> Math.min(atMost, now + 1000 * DAY) / DAY * DAY - 400 * DAY;
 
     assertThat(search(open(store), Term.worker("w"), 0, NEVER)).containsExactly("before");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPeriodThatMayLackRowsDatedInTheFutureIsRefused(boolean besideASoundLane) {
+    long now = System.currentTimeMillis();
+    if (besideASoundLane) {
+      var _ = addLane();
+    }
+    paid("old", 100, now - 3 * DAY);
+    paid("before the clock ran ahead", 10, now - DAY);
+    paid("just now", 1, now + DAY);
+    Answers index = open(store);
+
+    for (long toMs : new long[] {now - 1000, NEVER}) {
+      assertThatThrownBy(() -> index.totals(0, toMs)).hasMessageContaining("has not come");
+      assertThatThrownBy(
+              () -> new WorkLists(index).open(OpenList.OWED, toMs, Optional.empty(), 10))
+          .hasMessageContaining("has not come");
+    }
+    assertThat(brief(index.totals(0, now - 2 * DAY))).containsExactly("paid 1 100");
+    assertThat(search(index, Term.worker("w"), 0, NEVER)).hasSize(3);
   }
 
   @Test

@@ -26,4 +26,12 @@ public interface Calendar extends InstantSource {
   default long reachedMillis() {
     return millis();
   }
+
+  /**
+   * The same, unless it is well ahead of the board's calendar, which then counts. It dates the
+   * book's rows, whose time can never be put back.
+   */
+  default long datingMillis() {
+    return reachedMillis();
+  }
 }

@@ -8,7 +8,7 @@ import org.tallyway.protocol.wire.Wire;
  * When a batch was logged. While some replicas' clocks are unheard, the safe guess differs by use.
  *
  * @param utcMs by {@link Calendar#millis}, from which a payout's age counts
- * @param reachedMs by {@link Calendar#reachedMillis}, which dates its row
+ * @param reachedMs by {@link Calendar#datingMillis}, which dates its row
  */
 public record Stamp(long utcMs, long reachedMs) implements Wire {
   /** No clock shows this. Older releases wrote one time, which is still the usual form. */
@@ -19,7 +19,7 @@ public record Stamp(long utcMs, long reachedMs) implements Wire {
   }
 
   public static Stamp now(Calendar clock) {
-    return new Stamp(clock.millis(), clock.reachedMillis());
+    return new Stamp(clock.millis(), clock.datingMillis());
   }
 
   public static Stamp decode(Decoder in) {

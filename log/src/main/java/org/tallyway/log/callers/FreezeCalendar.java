@@ -46,6 +46,11 @@ final class FreezeCalendar implements Calendar {
   }
 
   @Override
+  public long datingMillis() {
+    return time.datingMillis();
+  }
+
+  @Override
   public boolean isSettled() {
     return time.isSettled();
   }

@@ -1,5 +1,6 @@
 package org.tallyway.log.link;
 
+import org.tallyway.protocol.board.Status;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -39,6 +40,9 @@ public final class LaneCalendar implements Calendar {
   /** After this long, the replicas that have answered are all there is to go by. */
   private static final long PATIENCE_MS = 30_000;
 
+  /** More than a lying leader of the board can move its date. */
+  private static final long BOARDS_SLACK_MS = 15_000;
+
   private final Loop loop;
   private final Rpc rpc;
   private final Supplier<List<String>> peers;
@@ -52,6 +56,9 @@ public final class LaneCalendar implements Calendar {
   private volatile long medianAheadMs;
   private volatile OptionalLong majorityAheadMs = OptionalLong.empty();
   private volatile boolean settled;
+
+  /** The most that any block has shown, since each is late by some time. */
+  private volatile OptionalLong boardAheadMs = OptionalLong.empty();
 
   public LaneCalendar(InstantSource wallClock, Loop loop, Rpc rpc, Supplier<List<String>> peers) {
     this.loop = loop;
@@ -83,6 +90,22 @@ public final class LaneCalendar implements Calendar {
   public long reachedMillis() {
     OptionalLong ahead = majorityAheadMs;
     return ahead.isPresent() ? own() + ahead.getAsLong() : 0;
+  }
+
+  @Override
+  public long datingMillis() {
+    OptionalLong lanes = majorityAheadMs;
+    if (lanes.isEmpty()) {
+      return 0;
+    }
+    long board = boardAheadMs.orElse(lanes.getAsLong());
+    return own() + (lanes.getAsLong() - board > BOARDS_SLACK_MS ? board : lanes.getAsLong());
+  }
+
+  /** Takes the date of a block that the board has just certified. One thread calls it. */
+  public void observe(Status fresh) {
+    boardAheadMs =
+        OptionalLong.of(Math.max(boardAheadMs.orElse(Long.MIN_VALUE), fresh.utcMs() - own()));
   }
 
   private long own() {

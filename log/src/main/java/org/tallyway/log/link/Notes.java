@@ -109,7 +109,7 @@ public final class Notes {
   }
 
   private CompletableFuture<Boolean> submit(Command.ForBook news, long leastUtcMs) {
-    var dated = new Command.Dated(Math.max(leastUtcMs, clock.reachedMillis()), news);
+    var dated = new Command.Dated(Math.max(leastUtcMs, clock.datingMillis()), news);
     if (!dated.hasPart()) {
       return replicate(dated);
     }

@@ -133,7 +133,7 @@ final class PracticeBoard implements BoardApi {
             height,
             Hash.ZERO,
             timeMs(),
-            0,
+            loop.utcMillis(),
             Standing.ACTIVE,
             1,
             0,

@@ -473,7 +473,7 @@ public record RefLookUp(
     Payout named = Objects.requireNonNull(found.payouts().get(ref));
     Long datedAtMs = found.returnDates().get(named.id());
     return datedAtMs != null
-        && datedAtMs > clock.reachedMillis()
+        && datedAtMs > clock.datingMillis()
         && (datedAtMs == FoundIds.NOT_YET
             || named.lane()
                 != questions.search().working().laneOf(Decision.hashOfId(follower.id())));

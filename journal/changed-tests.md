@@ -404,6 +404,10 @@ A first version sent no request until the bar was answered. An independent reade
 
 Its new test of linked rows demanded `executed` for all 160. At a load average of 300, the last holds, which wait for two audits, were still `pending`. Those 40 may now be, and must then be executed within two minutes with no repeat. That eases the time, and not the order, which is what it tests.
 
+## `CallersTest` counts an added lane only once it is in force
+
+`anAddedLaneInheritsTokensAndRevocations` demanded that a revocation wait for a lane which the board did not have. That was [the bug](bugs/lane-not-in-force-blocks-orders.md). The board now has the lane, which is kept from sealing, so only the count in the settings can make the revocation wait. Its assertions are the same.
+
 ## A file bank's words have turns
 
 `returnsBut` now gives words whose names hold a turn, so three tests read it through `BankSite.returnsAt`, which leaves that out. They expect the same.

@@ -268,6 +268,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [key-rotation-frees-false-receipt](key-rotation-frees-false-receipt.md) | A key rotation disowned a receipt in a window that was never reserved |
 | [keyless-node-refuses-paid-payout](keyless-node-refuses-paid-payout.md) | A log node that lacked a bank's key called a paid payout `invalid` |
 | [lagging-list-loses-a-stripe-return](lagging-list-loses-a-stripe-return.md) | A Stripe reversal was lost if the list of transfers lagged |
+| [lane-not-in-force-blocks-orders](lane-not-in-force-blocks-orders.md) | A lane that was not in force blocked all orders |
 | [lanes-added-beyond-a-watchs-heap](lanes-added-beyond-a-watchs-heap.md) | `add-lanes` was taken though a pinned watch had no room for them |
 | [large-open-window-had-no-spare](large-open-window-had-no-spare.md) | A lane stayed shut if a large open window was lost on every replica |
 | [large-total-fails-verify](large-total-fails-verify.md) | Evidence with a very large total failed `verify` |

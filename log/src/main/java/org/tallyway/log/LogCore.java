@@ -188,6 +188,7 @@ public final class LogCore {
                 world.rpc(),
                 world.nodesOfLane(),
                 () -> feed.latest().map(StatusFeed.Reading::status),
+                feed::current,
                 world.payouts().datedBy(calendar)));
     PayoutWorld paying = controls.payouts();
     var barring = new Barring(lane, keeper, recovery, loop);

@@ -147,13 +147,48 @@ class CallersTest {
     ok(0, "DELETE", "/v1/tokens/leaked", OPERATOR, "");
     rig.startLanes(3);
     rig.run(2);
+    rig.nodes.forEach(node -> node.reachesBoard = node.lane < 2);
+    rig.board.addLanes(3);
+    rig.run(2);
 
     assertThat(statusesWith(engine)).hasSize(9).containsOnly(200);
     assertThat(statusesWith(leaked)).containsOnly(401);
     cutOff("log-2-");
     assertThat(call(0, "DELETE", "/v1/tokens/engine", OPERATOR, "").status())
-        .as("the board does not show that lane yet")
+        .as("the board does not show that lane at work yet")
         .isEqualTo(503);
+  }
+
+  @Test
+  void aLaneThatIsNotInForceHoldsUpNoOrderAndTakesNoRevokedToken() {
+    String leaked = create("leaked", "'read'");
+    rig.startLanes(3);
+    rig.run(2);
+    ok(0, "DELETE", "/v1/tokens/leaked", OPERATOR, "");
+    assertThat(statusesWith(leaked)).hasSize(9).doesNotContain(200);
+
+    cutOff("log-2-");
+    String engine = create("engine", "'read'");
+    rig.network.setReachable((_, _) -> true);
+    rig.board.addLanes(3);
+    rig.run(3);
+    assertThat(statusesWith(engine)).containsOnly(200);
+    assertThat(statusesWith(leaked)).containsOnly(401);
+  }
+
+  @Test
+  void aLogThatHasCountedALaneWhichWasGivenUpTakesOrdersAgainAndCanStillGrow() {
+    String leaked = create("leaked", "'read'");
+    var counted = new Command.Agree(Terms.NONE.with(Settings.NONE.withGroups(4)));
+    var _ = rig.clock.await(rig.node(0).core.lane().submit(counted.toBytes()));
+    rig.run(2);
+    ok(4, "DELETE", "/v1/tokens/leaked", OPERATOR, "");
+
+    rig.startLanes(3);
+    rig.board.addLanes(3);
+    rig.run(3);
+    assertThat(statusesWith(create("engine", "'read'"))).hasSize(9).containsOnly(200);
+    assertThat(statusesWith(leaked)).containsOnly(401);
   }
 
   @Test

@@ -126,7 +126,7 @@ public final class Donor {
                         .filter(
                             ours ->
                                 ours.terms().covers(held.terms())
-                                    && ours.terms().settings().groups() > heir.number())
+                                    && ours.terms().settings().lanes() > heir.number())
                         .isPresent())
         : Optional.empty();
   }

@@ -29,6 +29,7 @@ public final class Controls {
    * What they are handed.
    *
    * @param board the newest status, however old
+   * @param boardNow the same, unless it is some seconds old
    */
   public record Parts(
       Lane lane,
@@ -38,6 +39,7 @@ public final class Controls {
       Rpc rpc,
       IntFunction<List<String>> nodesOfLane,
       Supplier<Optional<Status>> board,
+      Supplier<Optional<Status>> boardNow,
       PayoutWorld payouts) {}
 
   private final SettingsExchange settings;

@@ -1,5 +1,8 @@
 package org.tallyway.log.callers;
 
+import org.tallyway.runtime.http.SameRelease;
+import org.tallyway.protocol.board.Status;
+import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -65,6 +68,7 @@ public final class SettingsExchange {
   private final Leaders leaders;
   private final Loop loop;
   private final WorkingLanes working;
+  private final Supplier<Optional<Status>> boardNow;
   private final Rpc rpc;
   private final IntFunction<List<String>> nodesOfLane;
   private final Genesis genesis;
@@ -93,6 +97,7 @@ public final class SettingsExchange {
     leaders = parts.leaders();
     loop = leaders.loop();
     working = parts.working();
+    boardNow = parts.boardNow();
     rpc = parts.rpc();
     nodesOfLane = parts.nodesOfLane();
     genesis = parts.payouts().operator().genesis();
@@ -247,7 +252,7 @@ public final class SettingsExchange {
   }
 
   int lanes() {
-    return Math.max(working.count(), known.groups());
+    return Math.max(working.count(), known.lanes());
   }
 
   private boolean isConfirmedWithin(Duration time) {
@@ -290,7 +295,8 @@ public final class SettingsExchange {
         .thenApplyAsync(
             theirs -> {
               boolean whole = theirs.filter(settings -> settings.reaches(to, genesis)).isPresent();
-              if (whole && askedAt - confirmedAt > 0) {
+              // No change waits for the lease of a node whose lane is not counted.
+              if (whole && known.reaches(lane.number(), genesis) && askedAt - confirmedAt > 0) {
                 confirmedAt = askedAt;
               }
               return whole;
@@ -349,10 +355,8 @@ public final class SettingsExchange {
   /** Whole copies are compared here, since the replica's loop must be free to seal. */
   private void merge(Offer offer, RpcRequest request) {
     Settings ours = lane.newestTerms().map(Terms::settings).orElse(Settings.NONE);
-    Settings next = ours.with(known).with(offer.settings());
-    if (ours.reaches(lane.number(), genesis) && !next.reaches(offer.lane(), genesis)) {
-      next = next.withGroups(offer.lane() + 1);
-    }
+    Settings merged = ours.with(known).with(offer.settings());
+    Settings next = ours.reaches(lane.number(), genesis) ? counting(offer.lane(), merged) : merged;
     List<byte[]> news = commands(ours, next);
     List<byte[]> bans = commands(ours, next.under(NamedCallers.BANS));
     replicaLoop.execute(
@@ -365,6 +369,22 @@ public final class SettingsExchange {
               news.isEmpty() ? lane.replica().awaitCurrent() : lane.submitInOrder(news);
           current.thenAccept(is -> answer(request, is && lane.isWhole()));
         });
+  }
+
+  /** Every change waits for each lane that is counted, so only one that is in force may be. */
+  private Settings counting(int caller, Settings all) {
+    boolean bounded = all.boundsLanes() || SameRelease.isFinished();
+    if (!all.reaches(caller, genesis) && caller < working.added()) {
+      return (bounded ? all.boundingLanes(caller + 1) : all).withGroups(caller + 1);
+    }
+    // An old view of the board could lack a lane that has inherited.
+    return boardNow
+        .get()
+        .filter(_ -> bounded && !all.boundsLanes())
+        .map(now -> Math.max(now.lanes().size(), Math.max(working.added(), lane.cession().below())))
+        .filter(inForce -> inForce < all.groups())
+        .map(all::boundingLanes)
+        .orElse(all);
   }
 
   private static List<byte[]> commands(Settings ours, Settings next) {

@@ -33,6 +33,9 @@ public final class Settings implements Wire {
   /** Tokens and freezes pile up, and nodes compare them all several times a second. */
   private static final int MAX_BYTES_OF_KIND = 4 << 20;
 
+  /** Its version bounds the {@link #groups} of a log, which 0.5.0 raised for lanes not in force. */
+  private static final String LANES = "lanes";
+
   /** A sweep is due at twice this. */
   public static final int ENDED_KEPT = 2000;
 
@@ -214,7 +217,21 @@ public final class Settings implements Wire {
 
   /** False for an added lane that has yet to inherit. */
   public boolean reaches(int lane, Genesis genesis) {
-    return lane < Math.max(groups, genesis.lanes());
+    return lane < Math.max(lanes(), genesis.lanes());
+  }
+
+  /** The {@link #groups} of a log, less any lanes that were counted and never came into force. */
+  public int lanes() {
+    return boundsLanes() ? (int) Math.min(groups, versionOf(LANES)) : groups;
+  }
+
+  public boolean boundsLanes() {
+    return entries.containsKey(LANES);
+  }
+
+  /** These, with a bound on {@link #lanes}. Of two bounds the higher counts. */
+  public Settings boundingLanes(int count) {
+    return with(of(LANES, count, Bytes.wrap(new byte[0])));
   }
 
   /** These, with whatever is newer in the others. It is this very object if nothing is. */

@@ -41,6 +41,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [blocked-payer-rejects-a-trickle](blocked-payer-rejects-a-trickle.md) | A blocked payer had every payout rejected if they came slowly |
 | [blocked-payer-rejects-or-returns-whole-file](blocked-payer-rejects-or-returns-whole-file.md) | A blocked payer's account rejected, or returned, a whole file |
 | [board-and-lane-waited-for-each-other](board-and-lane-waited-for-each-other.md) | After a full stop, the board and a lane could wait for each other |
+| [board-election-lets-the-last-replica-go](board-election-lets-the-last-replica-go.md) | An election on the board let a lane's last replica leave |
 | [board-first-costs-the-bond](board-first-costs-the-bond.md) | Starting the board before the log, after a full stop, could cost the bond |
 | [board-health-under-slow-callers](board-health-under-slow-callers.md) | A board node once answered `/health` with 503 under a crowd |
 | [board-party-exhausts-watch-heap](board-party-exhausts-watch-heap.md) | One board party's endless answers halted every watch |

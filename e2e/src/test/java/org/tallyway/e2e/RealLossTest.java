@@ -123,7 +123,16 @@ class RealLossTest {
       cluster.stop(watch);
     }
     List<LocalNode> log = cluster.nodes(Role.LOG);
+    // The board is silent just then, as in an election.
+    List<LocalNode> stalled = cluster.nodes(Role.BOARD).subList(0, 4);
+    for (LocalNode node : stalled) {
+      cluster.signal(node, "STOP");
+    }
     log.forEach(node -> node.process().orElseThrow().destroy());
+    Thread.sleep(2000);
+    for (LocalNode node : stalled) {
+      cluster.signal(node, "CONT");
+    }
     Web.until("a replica says that it stays", () -> log.stream().anyMatch(RealLossTest::stays));
     Files.writeString(
         cluster.file("first.jsonl"), Files.readAllLines(cluster.file("receipts.jsonl")).getFirst());

@@ -1,5 +1,12 @@
 package org.tallyway.log.node;
 
+import org.tallyway.client.board.StatusFeed;
+import org.tallyway.protocol.genesis.Genesis;
+import org.tallyway.runtime.config.Role;
+import org.tallyway.runtime.config.Address;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.io.IOException;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -28,11 +35,16 @@ final class LastToAnswer {
   /** A watch is a moment behind the last seal. */
   private static final Duration BEFORE_WARNING = Duration.ofSeconds(3);
 
-  /** So a deployment that is stopped all at once is not held up. */
+  /** After this it is worth asking whether the board still runs. */
   private static final Duration BOARDS_SILENCE = Duration.ofSeconds(1);
 
-  /** For a board that has been heard for a while since, and so may only be changing its leader. */
+  /** For a board whose nodes run, and so may only be changing their leader. */
   private static final Duration BOARDS_LONG_SILENCE = Duration.ofSeconds(10);
+
+  private static final Duration CONNECTING = Duration.ofSeconds(1);
+
+  private static final String LEAVING =
+      "WARNING: The board has been silent for 10 s, so this node stops, though no watch was seen that can answer this lane's demands. Start a watch or the lane before the board goes on.";
 
   private static final String WARNING =
       "WARNING: No watch was seen that can answer this lane's demands, so this node goes on running, since one demand could take the bond. It stops once a watch can, or a replica has started again. SIGKILL stops it at that risk.";
@@ -52,9 +64,17 @@ final class LastToAnswer {
   /** Blocks. */
   void stayWhileNeeded() {
     long began = System.nanoTime();
+    long probeAt = began;
     boolean warned = false;
     CompletableFuture<Boolean> covered = completedFuture(false);
-    for (Optional<Status> status = need(false); status.isPresent(); status = need(warned)) {
+    for (Optional<Status> status = need(BOARDS_LONG_SILENCE); status.isPresent(); status = need(BOARDS_LONG_SILENCE)) {
+      // So a deployment that is stopped all at once is not held up.
+      if (need(BOARDS_SILENCE).isEmpty() && System.nanoTime() - probeAt >= 0) {
+        if (!boardRuns()) {
+          return;
+        }
+        probeAt = System.nanoTime() + BOARDS_SILENCE.toNanos();
+      }
       if (covered.isDone()) {
         if (covered.join()) {
           return;
@@ -68,10 +88,30 @@ final class LastToAnswer {
       }
       LockSupport.parkNanos(PAUSE.toNanos());
     }
+    if (warned && need(StatusFeed.UNKNOWN_AGE).isPresent()) {
+      System.err.println(LEAVING);
+    }
   }
 
-  private Optional<Status> need(boolean heardForAWhile) {
-    Duration silence = heardForAWhile ? BOARDS_LONG_SILENCE : BOARDS_SILENCE;
+  /** Whether a quorum of its nodes takes connections, as even a stalled one does. */
+  private boolean boardRuns() {
+    List<CompletableFuture<Boolean>> tries =
+        context.trust().nodes(Role.BOARD).stream()
+            .map(node -> CompletableFuture.supplyAsync(() -> listens(node.peerAddress()), Thread::startVirtualThread))
+            .toList();
+    return tries.stream().filter(CompletableFuture::join).count() >= Genesis.QUORUM;
+  }
+
+  private static boolean listens(Address address) {
+    try (var socket = new Socket()) {
+      socket.connect(new InetSocketAddress(address.host(), address.port()), (int) CONNECTING.toMillis());
+      return true;
+    } catch (IOException unreachable) {
+      return false;
+    }
+  }
+
+  private Optional<Status> need(Duration silence) {
     return CompletableFuture.supplyAsync(
             () -> core.safeStop().statusIfLastToAnswer(silence), context.loop())
         .join();

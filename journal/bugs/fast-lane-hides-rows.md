@@ -6,11 +6,11 @@
 
 **Cause.** A book's time never goes back, since that is what closes a period. So the lane dated every row two hours ahead, and the index cut its answers before them.
 
-**Fix.** A lane whose calendar is over 15 s ahead of the board's dates its rows by the board's. It goes by the most that any fresh block has shown, so an outage or a stale node holds no date back. Ages, stops and tokens still go by the lane's own clocks.
+**Fix.** A lane whose calendar is over 30 s ahead of the board's dates its rows by the board's. It goes by the most that any fresh block has shown, so an outage or a stale node holds no date back. Ages, stops and tokens still go by the lane's own clocks.
 Rows that are dated ahead already cannot be moved without changing closed periods. So the index refuses a period whose end is followed, in some lane, by a row from the future.
 
-Holding the date at the board's plus the slack was rejected: the lane would stay 15 s ahead, and each answer would lack its newest rows.
+Holding the date at the board's plus the slack was rejected: the lane would stay 30 s ahead, and each answer would lack its newest rows.
 
-**Cost.** If most of the board's clocks are slow, rows are dated early by as much, and periods close late. An index whose own clock is 20 s slow may refuse. Rows from before this release stay in the later period once its time has come.
+**Cost.** A lane that is under 30 s ahead still dates its rows that much late. If most of the board's clocks are slow, rows are dated early by as much, and periods close late. An index whose own clock is 35 s slow may refuse. Rows from before this release stay in the later period once its time has come.
 
 **Tests.** `WrongClockTest.aLaneWhoseClocksAreAllFastDatesItsRowsByTheBoard`, and `AnswersTest.aPeriodThatMayLackRowsDatedInTheFutureIsRefused`.

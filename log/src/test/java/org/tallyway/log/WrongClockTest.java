@@ -1,6 +1,5 @@
 package org.tallyway.log;
 
-import org.tallyway.client.records.LanePage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -12,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.gateway.PaymentResult;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.PayoutEvent;
+import org.tallyway.client.records.LanePage;
 import org.tallyway.log.book.Stamp;
 import org.tallyway.log.state.Command;
 import org.tallyway.protocol.wire.Decoder;

@@ -1,12 +1,12 @@
 package org.tallyway.records;
 
-import java.util.OptionalLong;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.tallyway.client.records.DatedOutcome;
 import org.tallyway.client.records.LanePage;
 import org.tallyway.client.records.LoggedDecision;

@@ -24,7 +24,7 @@ final class Lanes implements AutoCloseable {
   private static final long MOST_LAG_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** More than a lane's time can be ahead of the board's. */
-  private static final long MOST_LEAD_MS = Duration.ofSeconds(20).toMillis();
+  private static final long MOST_LEAD_MS = Duration.ofSeconds(35).toMillis();
 
   /** For a lane to show what was logged just before a search. */
   private static final long MOMENT_NANOS = Duration.ofMillis(50).toNanos();

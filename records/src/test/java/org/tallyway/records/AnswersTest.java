@@ -1,6 +1,5 @@
 package org.tallyway.records;
 
-import org.tallyway.client.records.OpenList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -45,6 +44,7 @@ import org.tallyway.client.records.ExportPage;
 import org.tallyway.client.records.ExportRow;
 import org.tallyway.client.records.LanePage;
 import org.tallyway.client.records.LoggedDecision;
+import org.tallyway.client.records.OpenList;
 import org.tallyway.client.records.PeriodTotals;
 import org.tallyway.client.records.SearchPage;
 import org.tallyway.protocol.decision.Decision;
@@ -281,8 +281,7 @@ class AnswersTest {
 
     for (long toMs : new long[] {now - 1000, NEVER}) {
       assertThatThrownBy(() -> index.totals(0, toMs)).hasMessageContaining("has not come");
-      assertThatThrownBy(
-              () -> new WorkLists(index).open(OpenList.OWED, toMs, Optional.empty(), 10))
+      assertThatThrownBy(() -> new WorkLists(index).open(OpenList.OWED, toMs, Optional.empty(), 10))
           .hasMessageContaining("has not come");
     }
     assertThat(brief(index.totals(0, now - 2 * DAY))).containsExactly("paid 1 100");

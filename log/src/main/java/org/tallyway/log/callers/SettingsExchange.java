@@ -1,8 +1,5 @@
 package org.tallyway.log.callers;
 
-import org.tallyway.runtime.http.SameRelease;
-import org.tallyway.protocol.board.Status;
-import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -13,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.control.LogControls;
@@ -21,6 +19,7 @@ import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.Terms;
+import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
@@ -30,6 +29,7 @@ import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.flow.Countdown;
 import org.tallyway.runtime.http.Problem;
+import org.tallyway.runtime.http.SameRelease;
 import org.tallyway.runtime.rpc.Rpc;
 import org.tallyway.runtime.rpc.RpcMethod;
 import org.tallyway.runtime.rpc.RpcPeer;

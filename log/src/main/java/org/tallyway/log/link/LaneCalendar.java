@@ -1,6 +1,5 @@
 package org.tallyway.log.link;
 
-import org.tallyway.protocol.board.Status;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -11,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.tallyway.log.book.Calendar;
+import org.tallyway.protocol.board.Status;
 import org.tallyway.protocol.wire.Decoder;
 import org.tallyway.protocol.wire.Wire;
 import org.tallyway.runtime.Loop;
@@ -41,7 +41,7 @@ public final class LaneCalendar implements Calendar {
   private static final long PATIENCE_MS = 30_000;
 
   /** More than a lying leader of the board can move its date. */
-  private static final long BOARDS_SLACK_MS = 15_000;
+  private static final long BOARDS_SLACK_MS = 30_000;
 
   private final Loop loop;
   private final Rpc rpc;

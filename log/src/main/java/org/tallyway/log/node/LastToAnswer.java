@@ -1,14 +1,10 @@
 package org.tallyway.log.node;
 
-import org.tallyway.client.board.StatusFeed;
-import org.tallyway.protocol.genesis.Genesis;
-import org.tallyway.runtime.config.Role;
-import org.tallyway.runtime.config.Address;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.io.IOException;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -17,11 +13,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.tallyway.archive.Archive;
 import org.tallyway.client.board.BoardApi;
+import org.tallyway.client.board.StatusFeed;
 import org.tallyway.client.watch.WatchCover;
 import org.tallyway.log.LogCore;
 import org.tallyway.log.recovery.WriteOffs;
 import org.tallyway.protocol.board.Status;
+import org.tallyway.protocol.genesis.Genesis;
 import org.tallyway.runtime.NodeContext;
+import org.tallyway.runtime.config.Address;
+import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.http.HttpClient;
 
 /**
@@ -67,7 +67,9 @@ final class LastToAnswer {
     long probeAt = began;
     boolean warned = false;
     CompletableFuture<Boolean> covered = completedFuture(false);
-    for (Optional<Status> status = need(BOARDS_LONG_SILENCE); status.isPresent(); status = need(BOARDS_LONG_SILENCE)) {
+    for (Optional<Status> status = need(BOARDS_LONG_SILENCE);
+        status.isPresent();
+        status = need(BOARDS_LONG_SILENCE)) {
       // So a deployment that is stopped all at once is not held up.
       if (need(BOARDS_SILENCE).isEmpty() && System.nanoTime() - probeAt >= 0) {
         if (!boardRuns()) {
@@ -97,14 +99,18 @@ final class LastToAnswer {
   private boolean boardRuns() {
     List<CompletableFuture<Boolean>> tries =
         context.trust().nodes(Role.BOARD).stream()
-            .map(node -> CompletableFuture.supplyAsync(() -> listens(node.peerAddress()), Thread::startVirtualThread))
+            .map(
+                node ->
+                    CompletableFuture.supplyAsync(
+                        () -> listens(node.peerAddress()), Thread::startVirtualThread))
             .toList();
     return tries.stream().filter(CompletableFuture::join).count() >= Genesis.QUORUM;
   }
 
   private static boolean listens(Address address) {
     try (var socket = new Socket()) {
-      socket.connect(new InetSocketAddress(address.host(), address.port()), (int) CONNECTING.toMillis());
+      socket.connect(
+          new InetSocketAddress(address.host(), address.port()), (int) CONNECTING.toMillis());
       return true;
     } catch (IOException unreachable) {
       return false;

@@ -1,5 +1,6 @@
 package org.tallyway.ledger.rules;
 
+import java.util.BitSet;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -19,10 +20,12 @@ final class Attendance {
 
   private static final class Heard {
     final long[] bySlot = new long[Run.SLOTS];
+    final BitSet inherited = new BitSet(0);
     long last;
 
     Heard(long now) {
       Arrays.fill(bySlot, now - MEMORY_NANOS);
+      last = now;
     }
   }
 
@@ -46,6 +49,16 @@ final class Attendance {
         || (!runs.isEmpty() && now - runs.firstEntry().getValue().last > MEMORY_NANOS)) {
       runs.pollFirstEntry();
     }
+  }
+
+  /** Notes that whoever attends this slot next will not be its sender. */
+  void noteLost(SlotId slot, long now) {
+    runs.computeIfAbsent(slot.run(), _ -> new Heard(now)).inherited.set(slot.offset());
+  }
+
+  boolean wasLost(SlotId slot) {
+    Heard heard = runs.get(slot.run());
+    return heard != null && heard.inherited.get(slot.offset());
   }
 
   boolean knows(Run run) {

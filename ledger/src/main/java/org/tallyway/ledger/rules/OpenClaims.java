@@ -39,6 +39,9 @@ public final class OpenClaims {
   private static final int GRANTS_NAMED = 500;
   private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(OpenClaim.GRACE_MILLIS);
 
+  /** No gateway waits longer for a bank's answer. */
+  private static final long LONGEST_REQUEST_MILLIS = 25_000;
+
   private final ClaimStore store;
   private final LongSupplier nanoTime;
   private final AwaitedRulings awaited;
@@ -86,7 +89,9 @@ public final class OpenClaims {
           && claim.isHeld()
           && !AttemptNumber.isForgotten(claim.attempt())
           && grace.attention(slot, claim, now) != OpenClaim.Attention.ATTENDED
-          && takeTurnToAsk(slot, claim.bank())) {
+          && (mayEndAnyMoment(slot, claim.bank(), claim.ageMillis(now))
+              || takeTurnToAsk(slot, claim.bank()))) {
+        attendance.noteLost(slot, now);
         found.add(describe(slot, claim));
       }
     }
@@ -100,9 +105,12 @@ public final class OpenClaims {
     for (HeldAttempt told : attempts) {
       WholeClaim claim = store.page(told.slot().run()).whole(told.slot().offset());
       if (claim != null && claim.isHeld() && claim.attempt() == told.attempt()) {
+        boolean lost =
+            attendance.wasLost(told.slot())
+                || grace.attention(told.slot(), claim, now) != OpenClaim.Attention.ATTENDED;
         pendingByBank
             .computeIfAbsent(claim.bank(), _ -> new Pending())
-            .add(told.slot(), undisturbedMillis(claim, now), now);
+            .add(told.slot(), undisturbedMillis(claim, now), lost, now);
       }
     }
   }
@@ -251,9 +259,23 @@ public final class OpenClaims {
         && !isPending(slot, claim.bank());
   }
 
-  /** Whether the caller should ask the bank about a held claim. If so, others should not. */
-  boolean takeTurnToAsk(OpenClaim claim) {
-    return takeTurnToAsk(claim.slot(), claim.bank());
+  /**
+   * Whether the caller should ask the bank about a held claim. If so, others should not.
+   *
+   * @param waits whether the caller has a cash-out that waits for it
+   */
+  boolean takeTurnToAsk(OpenClaim claim, boolean waits) {
+    return (waits && mayEndAnyMoment(claim.slot(), claim.bank(), claim.ageMillis()))
+        || takeTurnToAsk(claim.slot(), claim.bank());
+  }
+
+  /**
+   * A look-up calls a transfer pending while the bank is still at work on its request. That is no
+   * word that it will settle later, so whoever waits for it need not wait for the sweeps' pause.
+   */
+  private boolean mayEndAnyMoment(SlotId slot, String bank, long ageMillis) {
+    Pending pending = pendingByBank.get(bank);
+    return pending != null && pending.isStray(slot) && ageMillis < LONGEST_REQUEST_MILLIS;
   }
 
   void ended(Settlement settlement, WholeClaim held) {

@@ -24,8 +24,9 @@ final class Pending {
   /**
    * @param dueSeconds one byte a slot, since a file bank has millions. A time that has wrapped
    *     round costs one more pause.
+   * @param strays those that a look-up found, after their gateways were lost
    */
-  private record Notes(BitSet offsets, byte[] dueSeconds) {}
+  private record Notes(BitSet offsets, byte[] dueSeconds, BitSet strays) {}
 
   /** Gateways sweep every few seconds, while any serves the bank and the bank is up. */
   private static final long UNSWEPT_NANOS = TimeUnit.MINUTES.toNanos(10);
@@ -41,11 +42,18 @@ final class Pending {
     return now - sweptAt > UNSWEPT_NANOS;
   }
 
-  /** The bank is left in peace for as long again as it has had the transfer. */
-  void add(SlotId slot, long ageMillis, long now) {
+  /**
+   * The bank is left in peace for as long again as it has had the transfer.
+   *
+   * @param lost whether its gateway had stopped attending it. Only the first note counts.
+   */
+  void add(SlotId slot, long ageMillis, boolean lost, long now) {
     swept(now);
     Notes inRun =
-        notes.computeIfAbsent(slot.run(), _ -> new Notes(new BitSet(), new byte[Run.SLOTS]));
+        notes.computeIfAbsent(slot.run(), _ -> new Notes(new BitSet(), new byte[Run.SLOTS], new BitSet(0)));
+    if (!inRun.offsets().get(slot.offset())) {
+      inRun.strays().set(slot.offset(), lost);
+    }
     inRun.offsets().set(slot.offset());
     int pause = Math.clamp(ageMillis / 1000, SHORTEST_PAUSE_SECONDS, LONGEST_PAUSE_SECONDS);
     inRun.dueSeconds()[slot.offset()] = (byte) (seconds(now) + pause);
@@ -58,6 +66,12 @@ final class Pending {
   boolean contains(SlotId slot) {
     Notes inRun = notes.get(slot.run());
     return inRun != null && inRun.offsets().get(slot.offset());
+  }
+
+  /** Whether no gateway has heard the bank's answer to the transfer itself. */
+  boolean isStray(SlotId slot) {
+    Notes inRun = notes.get(slot.run());
+    return inRun != null && inRun.strays().get(slot.offset());
   }
 
   int countIn(Run run) {

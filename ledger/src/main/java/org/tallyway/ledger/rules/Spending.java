@@ -1,5 +1,6 @@
 package org.tallyway.ledger.rules;
 
+import org.tallyway.client.payout.Priority;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -94,7 +95,7 @@ public final class Spending {
       if (untied && slot.leaf() != null) {
         lowestNew = Math.min(lowestNew, presented.slot().offset());
       }
-      if (state instanceof SlotState.Held(OpenClaim claim) && !openClaims.takeTurnToAsk(claim)) {
+      if (state instanceof SlotState.Held(OpenClaim claim) && !openClaims.takeTurnToAsk(claim, bundle.plain().equals(Optional.of(Priority.INSTANT)))) {
         state = new SlotState.AtBank(claim);
       }
       states.add(refusals.told(presented.slot(), presented.leaf(), state));

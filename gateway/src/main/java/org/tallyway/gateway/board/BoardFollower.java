@@ -92,6 +92,11 @@ public final class BoardFollower implements BoardView, AutoCloseable {
     return !woken.isDone();
   }
 
+  @Override
+  public boolean isDozing() {
+    return doze.isOn();
+  }
+
   private void wake() {
     var heard = new CompletableFuture<Void>();
     woken = heard;
@@ -217,6 +222,11 @@ public final class BoardFollower implements BoardView, AutoCloseable {
       @Override
       public boolean isWaking() {
         return BoardFollower.this.isWaking();
+      }
+
+      @Override
+      public boolean isDozing() {
+        return BoardFollower.this.isDozing();
       }
 
       @Override

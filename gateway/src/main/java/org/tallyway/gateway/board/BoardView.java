@@ -32,6 +32,11 @@ public interface BoardView {
     return false;
   }
 
+  /** See {@link Doze}. Asking wakes nothing. */
+  default boolean isDozing() {
+    return false;
+  }
+
   /** Reads the status again, and soon says whether a newer one came. */
   void refresh(Consumer<Boolean> rose);
 

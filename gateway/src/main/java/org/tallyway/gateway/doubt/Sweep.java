@@ -44,6 +44,19 @@ public final class Sweep {
   private static final Duration PAUSE_BETWEEN_PAGES = Duration.ofMillis(100);
   private static final int PAGE_LIMIT = 2000;
 
+  /**
+   * A dozing gateway is cold. A crowd of claims would set it compiling beside those at work, just
+   * as they take over from a lost site. So it takes a few, and leaves them the rest for a while.
+   */
+  private static final int DOZING_PAGE_LIMIT = 16;
+
+  private static final Duration LEFT_TO_THOSE_AT_WORK = Duration.ofSeconds(15);
+
+  /** With keys each claim takes a request, and the look-ups of cash-outs wait in the same line. */
+  private static final int LOOK_UPS_IN_LOT = 100;
+
+  private static final Duration BETWEEN_LOTS = Duration.ofMillis(50);
+
   private final World world;
   private final Settler settler;
   private final int shard;
@@ -108,11 +121,14 @@ public final class Sweep {
       world.loop().schedule(period, this::firstPage);
       return;
     }
+    boolean takesFiles = free.getFirst().desk().holdsClaimsLong();
+    int limit = world.outlook().isDozing() && !takesFiles ? DOZING_PAGE_LIMIT : PAGE_LIMIT;
     read(
         free,
         SlotId.FIRST,
+        limit,
         reply -> {
-          reply.ifPresent(page -> free.forEach(bank -> workThrough(bank, page)));
+          reply.ifPresent(page -> free.forEach(bank -> workThrough(bank, page, limit)));
           world.loop().schedule(nextPause(), this::firstPage);
         });
   }
@@ -135,35 +151,48 @@ public final class Sweep {
       read(
           List.of(bank),
           from,
-          reply -> reply.ifPresentOrElse(page -> workThrough(bank, page), retry));
+ PAGE_LIMIT,
+          reply -> reply.ifPresentOrElse(page -> workThrough(bank, page, PAGE_LIMIT), retry));
     } else {
       retry.run();
     }
   }
 
   private void read(
-      List<ServedBank> wanted, SlotId from, Consumer<Optional<List<OpenClaim>>> done) {
+      List<ServedBank> wanted, SlotId from, int limit, Consumer<Optional<List<OpenClaim>>> done) {
     List<String> names = wanted.stream().map(ServedBank::name).toList();
-    world.ledger().doubts(shard, new DoubtQuery(names, from, PAGE_LIMIT), done);
+    world.ledger().doubts(shard, new DoubtQuery(names, from, limit), done);
   }
 
-  private void workThrough(ServedBank bank, List<OpenClaim> page) {
+  private void workThrough(ServedBank bank, List<OpenClaim> page, int limit) {
     busy.add(bank.name());
     List<OpenClaim> own =
         page.stream()
             .filter(doubt -> doubt.bank().equals(bank.name()) && !doubt.isForgotten())
             .toList();
-    Runnable answered = Countdown.of(own.size() + 1, () -> turn(bank, page));
-    own.forEach(doubt -> ask(bank, doubt, answered));
-    answered.run();
+    askInLots(bank, own, () -> turn(bank, page, limit));
   }
 
-  private void turn(ServedBank bank, List<OpenClaim> page) {
-    if (page.size() < PAGE_LIMIT) {
+  private void askInLots(ServedBank bank, List<OpenClaim> doubts, Runnable done) {
+    int count = bank.desk().hasKeys() ? Math.min(doubts.size(), LOOK_UPS_IN_LOT) : doubts.size();
+    List<OpenClaim> rest = doubts.subList(count, doubts.size());
+    Runnable answered =
+        Countdown.of(count + 1, rest.isEmpty() ? done : () -> askInLots(bank, rest, done));
+    doubts.subList(0, count).forEach(doubt -> ask(bank, doubt, answered));
+    if (rest.isEmpty()) {
+      answered.run();
+    } else {
+      world.loop().schedule(BETWEEN_LOTS, answered);
+    }
+  }
+
+  private void turn(ServedBank bank, List<OpenClaim> page, int limit) {
+    if (page.size() < limit) {
       busy.remove(bank.name());
     } else {
       SlotId next = page.getLast().slot().next();
-      world.loop().schedule(PAUSE_BETWEEN_PAGES, () -> laterPage(bank, next));
+      Duration pause = limit == PAGE_LIMIT ? PAUSE_BETWEEN_PAGES : LEFT_TO_THOSE_AT_WORK;
+      world.loop().schedule(pause, () -> laterPage(bank, next));
     }
   }
 

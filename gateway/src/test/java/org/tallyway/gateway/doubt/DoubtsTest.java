@@ -321,6 +321,9 @@ class DoubtsTest {
     }
     InvocationHandler unused =
         (_, method, _) -> {
+          if (method.getName().equals("isDozing")) {
+            return false;
+          }
           throw new AssertionError(method);
         };
     var world =

@@ -1,5 +1,10 @@
 package org.tallyway.gateway.scenarios;
 
+import org.tallyway.gateway.bank.keyed.KeyedBank;
+import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.client.payout.Priority;
+import java.util.stream.IntStream;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -42,6 +47,89 @@ class InFlightTest {
 
     assertThat(followedAfter(400)).containsOnly(PaymentOutcome.AT_BANK);
     assertThat(followedAfter(400)).containsOnly(PaymentOutcome.PAID);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4300, 6700, 11_000})
+  void aSweepThatHasFoundItAtTheBankDoesNotPutOffTheNextQuestion(int bankMillis) {
+    sendToABankThatTakes(bankMillis);
+    side.loopOf(0).pause();
+    side.runFor(Duration.ofMillis(bankMillis - 600));
+
+    assertThat(followedAfter(0)).containsOnly(PaymentOutcome.AT_BANK);
+    assertThat(followedAfter(600)).containsOnly(PaymentOutcome.PAID);
+  }
+
+  @Test
+  void norIsACashOutThatIsPresentedThenAnsweredAsPending() {
+    sendToABankThatTakes(5000);
+    side.loopOf(0).pause();
+    side.runFor(Duration.ofMillis(3500));
+
+    assertThat(millisUntilAll("already_spent", new SentBatch(side, 1, batch))).isLessThan(2000);
+    assertThat(keyed.executions()).isEqualTo(PAYOUTS);
+  }
+
+  @Test
+  void whatTheBankSaidThatItWillSettleLaterIsLookedUpNoMoreOftenForBeingFollowed() {
+    keyed.setTerms(", 'settle_ms': 60000");
+    assertThat(new SentBatch(side, 0, batch).await()).containsOnly("in_doubt");
+    long requests = requestsAtTheBank();
+
+    for (int question = 0; question < 50; question++) {
+      assertThat(followedAfter(200)).containsOnly(PaymentOutcome.AT_BANK);
+    }
+
+    assertThat(requestsAtTheBank() - requests).isLessThan(7 * PAYOUTS);
+  }
+
+  @Test
+  void aCashOutsLookUpDoesNotWaitBehindTheSweepsOfAFile() {
+    // A gateway's look-ups get half of its third.
+    var limited = new KeyedSide(Duration.ofDays(1), 3000);
+    limited.requestsAtOnce = 4096;
+    limited.side.startGateway(0);
+    limited.side.loopOf(2).pause();
+    limited.side.runFor(Duration.ofSeconds(1));
+    limited.order("/v1/faults", ", 'mode': 'up', 'median_ms': 2000, 'p98_ms': 2000");
+    for (int list = 0; list < 3; list++) {
+      var _ = new SentBatch(limited.side, 0, limited.issue(240, "A1"), _ -> true, Priority.BULK);
+    }
+    limited.side.runFor(Duration.ofSeconds(1));
+    limited.side.loopOf(0).pause();
+    long requests = limited.setTerms("").number("requests");
+    while (limited.setTerms("").number("requests") < requests + 10) {
+      limited.side.runFor(Duration.ofMillis(10));
+    }
+
+    long began = limited.side.clock.nanoTime();
+    limited.side.clock.await(
+        limited.side.<BankAnswer>on(
+            1,
+            (core, done) ->
+                Objects.requireNonNull(core.world().banks().get(KeyedSide.BANK))
+                    .desk()
+                    .enquire(KeyedBank.NOBODYS, false, done)));
+
+    assertThat(Duration.ofNanos(limited.side.clock.nanoTime() - began))
+        .isLessThan(Duration.ofMillis(300));
+  }
+
+  @Test
+  void gatewaysThatDozeLeaveACrowdOfDoubtsToOthersForAWhile() {
+    IntStream.range(3, 300).forEach(number -> side.listedGateways.add("gateway-" + number));
+    side.runFor(Duration.ofSeconds(45));
+    keyed.order("/v1/faults", ", 'mode': 'up', 'median_ms': 800, 'p98_ms': 800");
+    var _ = new SentBatch(side, 0, keyed.issue(150, "A1"));
+    side.runFor(Duration.ofMillis(700));
+    side.loopOf(0).pause();
+
+    side.runFor(Duration.ofSeconds(10));
+    assertThat(side.doubts()).hasSize(100);
+
+    side.runFor(Duration.ofSeconds(10));
+    assertThat(side.doubts()).isEmpty();
+    assertThat(keyed.executions()).isEqualTo(150);
   }
 
   @Test

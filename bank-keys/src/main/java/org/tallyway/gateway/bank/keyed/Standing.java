@@ -18,8 +18,11 @@ import org.tallyway.gateway.bank.RequestPacer;
 
 /** What one gateway process knows of a provider, for all its loops. */
 public final class Standing {
-  /** Look-ups get half of the limit at most, and no more than this. */
-  private static final double MOST_LOOK_UPS_PER_SECOND = 2000;
+  /**
+   * Look-ups get half of the limit at most, and no more than this. A lost site leaves a second's
+   * cash-outs to a few gateways, and each needs one. A sweep keeps to a fifth of it.
+   */
+  private static final double MOST_LOOK_UPS_PER_SECOND = 10_000;
 
   private static final Duration FIRST_WAIT = Duration.ofSeconds(1);
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);

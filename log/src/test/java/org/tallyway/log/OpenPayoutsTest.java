@@ -66,6 +66,27 @@ class OpenPayoutsTest {
   }
 
   @Test
+  void aCashOutThatHasLeftASlowGatewayEndsAsSoonAsThatHasPaidIt() {
+    rig.gateway.firstIsLateBy = Duration.ofSeconds(1);
+    rig.gateway.script =
+        _ ->
+            rig.gateway.presented == 1
+                ? Optional.empty()
+                : putOff(PaymentResult.Delay.LEDGER_UNREACHABLE, 2000);
+    start(0, List.of(Rig.decision("a")), Urgency.INSTANT);
+    rig.run(0.9);
+    assertThat(rig.gateway.presented).isEqualTo(2);
+    assertThat(results).isEmpty();
+
+    rig.run(0.2);
+    assertThat(outcomes()).containsExactly(PaymentOutcome.PAID);
+
+    rig.run(10);
+    assertThat(results).hasSize(1);
+    assertThat(rig.gateway.presented).isEqualTo(2);
+  }
+
+  @Test
   void repeatsOfOpenPayoutsMakeNoCommandNoReadAndNoCall() {
     List<Decision> open = RigEngine.decisions(Rig.BANK, 100);
     rig.gateway.script = _ -> putOff(PaymentResult.Delay.LEDGER_UNREACHABLE, 2000);

@@ -58,6 +58,43 @@ class RepeatsInFlightTest {
   }
 
   @Test
+  void itsRepeatHasItsBankAskedAtOnce() {
+    rig.run(3);
+    rig.gateway.banksWords.put(issued.slot(), PaymentReport.of(PaymentOutcome.PAID));
+    send(1, Rig.decision("a"), 30);
+    rig.run(0.1);
+
+    assertThat(answer().isExecuted()).isTrue();
+  }
+
+  @Test
+  void oneThatALostGatewayHadClaimedAndNotSentWaitsForNoRepeat() {
+    rig.gateway.banksWords.put(issued.slot(), PaymentReport.of(PaymentOutcome.IN_DOUBT));
+    rig.run(0.3);
+
+    assertThat(rig.gateway.paidSlots).containsExactly(issued.slot());
+  }
+
+  @Test
+  void aNewLeaderLeavesAFilesRowsForAWhileBesideManyCashOuts() {
+    rig.gateway.takesNoPayments = true;
+    rig.run(1);
+    pay(1, RigEngine.decisions(Rig.BANK, 200), Urgency.BULK, 30);
+    rig.run(0.1);
+    IntStream.range(0, 50).forEach(i -> send(1, Rig.decision("cash" + i), 30));
+    rig.run(0.1);
+    rig.node(1).crash();
+    rig.gateway.takesNoPayments = false;
+    rig.node(2).lead();
+
+    rig.run(2);
+    assertThat(rig.gateway.paidSlots).hasSize(50);
+
+    rig.run(3.5);
+    assertThat(rig.gateway.paidSlots).hasSize(250);
+  }
+
+  @Test
   void oneThatNeverLeftIsSentAtOnce() {
     rig.gateway.reports.clear();
     send(1, Rig.decision("a"), 30);

@@ -1,5 +1,8 @@
 package org.tallyway.log;
 
+import org.tallyway.runtime.http.HttpClient;
+import org.tallyway.runtime.Loop;
+import java.time.Duration;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -48,6 +51,7 @@ import org.tallyway.testkit.ScriptedHttp;
 /** One gateway and its ledger, whose banks a test can take down. */
 final class StandInGateway {
   private static final URI ADDRESS = URI.create("http://gateway");
+  private static final URI SECOND_ADDRESS = URI.create("http://second-gateway");
   private static final String HAND_OVERS = "/v1/banks/";
 
   final Set<Long> paidSlots = new HashSet<>();
@@ -70,6 +74,12 @@ final class StandInGateway {
 
   /** The orders that its one shard has recorded. */
   final List<ActList.Placed> acts = new ArrayList<>();
+
+  /** If set, it has a second address too, where it answers at once. */
+  Duration firstIsLateBy = Duration.ZERO;
+
+  /** What its banks say when it follows a slot, which the ledger alone does not know. */
+  final Map<Long, PaymentReport> banksWords = new HashMap<>();
 
   boolean bankDown;
   boolean ledgerDown;
@@ -124,9 +134,8 @@ final class StandInGateway {
   }
 
   Gateways forNode() {
-    var service = new Endpoints.Service(List.of(ADDRESS), "");
     return new Gateways(
-        () -> isUnknown ? Endpoints.Service.UNUSED : service,
+        () -> isUnknown ? Endpoints.Service.UNUSED : new Endpoints.Service(addresses(), ""),
         loop -> {
           var http =
               new ScriptedHttp(
@@ -144,8 +153,32 @@ final class StandInGateway {
                                   refusesTheToken
                                       ? Response.json(401, new byte[0])
                                       : Response.json(statusOf(request), answer(request)))));
-          return new GatewayLink.Clients(http, http);
+          return new GatewayLink.Clients(delaying(http), delaying(http));
         });
+  }
+
+  private List<URI> addresses() {
+    return firstIsLateBy.isZero() ? List.of(ADDRESS) : List.of(ADDRESS, SECOND_ADDRESS);
+  }
+
+  private HttpClient delaying(HttpClient http) {
+    return new HttpClient() {
+      @Override
+      public void send(Request request, Consumer<HttpResult> done) {
+        Duration delay = request.server().equals(ADDRESS) ? firstIsLateBy : Duration.ZERO;
+        http.send(
+            request,
+            delay.isZero() ? done : result -> loop().schedule(delay, () -> done.accept(result)));
+      }
+
+      @Override
+      public Loop loop() {
+        return http.loop();
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   private int statusOf(Request request) {
@@ -194,8 +227,7 @@ final class StandInGateway {
       case "/v1/payments/outcomes" -> reportsOn(request, _ -> {});
       case "/v1/payments/follow" -> {
         followedTogether.add(new HashSet<>());
-        yield reportsOn(
-            request, ((Consumer<Long>) followed::add).andThen(followedTogether.getLast()::add));
+        yield reportsOn(request, this::follow);
       }
       case Seen.PATH ->
           Json.list(
@@ -227,6 +259,12 @@ final class StandInGateway {
     }
     banks.forEach(bank -> answer.room(bank, room));
     return frameAnswers.apply(answer.drain().body());
+  }
+
+  private void follow(long slot) {
+    followed.add(slot);
+    followedTogether.getLast().add(slot);
+    Optional.ofNullable(banksWords.remove(slot)).ifPresent(word -> reports.put(slot, word));
   }
 
   private void recall(long slot) {

@@ -51,6 +51,7 @@ public final class Lane {
   private volatile @Nullable LaneMachine newest;
   private volatile Cession formerCession = Cession.NONE;
   private volatile Runnable onSeal = () -> {};
+  private volatile Runnable onLeading = () -> {};
   private volatile Optional<Guard> guard = Optional.empty();
 
   /** {@code recentIds}, a power of two, is how many of the newest ids are kept in memory. */
@@ -77,7 +78,12 @@ public final class Lane {
                 return machineOn(stores.open(directory), operator, recentIds);
               }
             },
-            Replica.Listener.NONE);
+            new Replica.Listener() {
+              @Override
+              public void leadershipGained() {
+                onLeading.run();
+              }
+            });
   }
 
   private LaneMachine machineOn(LaneStore store, Operator operator, int recentIds) {
@@ -351,6 +357,11 @@ public final class Lane {
   /** Says that a read of history failed its checksum. The replica goes on sealing. Any thread. */
   public void reportFlaw(String detail) {
     replica.reportFlaw(detail);
+  }
+
+  /** Sets what runs on the loop whenever this replica has begun to lead. */
+  public void onLeading(Runnable listener) {
+    onLeading = listener;
   }
 
   /** Sets what runs on the loop whenever this replica has computed a seal. */

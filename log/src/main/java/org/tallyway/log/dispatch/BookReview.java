@@ -28,6 +28,7 @@ import org.tallyway.spend.PayerRule.Step;
  */
 final class BookReview implements Errand {
   private static final int AT_ONCE = 2048;
+  private static final int MANY_CASH_OUTS = 32;
   private static final Duration REMINDING = Duration.ofSeconds(5);
 
   private final Leading leading;
@@ -44,6 +45,11 @@ final class BookReview implements Errand {
   private long remindedSince;
   private long nextSlot;
 
+  /** A takeover sees to its cash-outs first, and while they are many, to nothing else. */
+  private volatile boolean cashOutsOnly;
+
+  private int cashOutsMet;
+
   BookReview(Leading leading, Group group, Takeover takeover, BankProgress progress) {
     this.progress = progress;
     this.leading = leading;
@@ -53,6 +59,7 @@ final class BookReview implements Errand {
     parking = leading.parking();
     this.takeover = takeover;
     remindedSince = world.loop().nanoTime();
+    cashOutsOnly = group.stage() == Stage.IN_HAND && takeover.isRecent();
   }
 
   @Override
@@ -82,6 +89,7 @@ final class BookReview implements Errand {
 
   private boolean isDue(Tracked decision) {
     return isDue(decision.slot(), decision.sinceUtcMs())
+        && (decision.urgent() || !cashOutsOnly)
         && (group.stage() == Stage.EXECUTED || !isInHand(decision));
   }
 
@@ -100,6 +108,8 @@ final class BookReview implements Errand {
   private CompletableFuture<Step> check(StoredBook.Found found, long readUtcMs, long readAt) {
     nextSlot = found.next().orElse(0);
     List<Tracked> had = found.items();
+    boolean restIsDue = cashOutsOnly && !staysWithCashOuts(had.size());
+    cashOutsOnly &= !restIsDue;
     return leading
         .reports(had.stream().map(Tracked::slot).toList())
         .thenCompose(
@@ -109,7 +119,17 @@ final class BookReview implements Errand {
                   .open(group.stage() == Stage.IN_HAND ? had : List.of(), words, readAt)
                   .thenComposeAsync(opened -> review(had, words, readUtcMs, opened), world.loop());
             })
-        .thenApply(moved -> new Step(moved, found.next().isPresent(), nextListing(had, readUtcMs)));
+        .thenApply(
+            moved ->
+                new Step(
+                    moved || restIsDue,
+                    found.next().isPresent() || restIsDue,
+                    nextListing(had, readUtcMs)));
+  }
+
+  private boolean staysWithCashOuts(int met) {
+    cashOutsMet += met;
+    return nextSlot > 0 || (cashOutsMet >= MANY_CASH_OUTS && takeover.isRecent());
   }
 
   /** Says whether it got anywhere. */

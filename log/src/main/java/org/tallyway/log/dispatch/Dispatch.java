@@ -54,6 +54,12 @@ public record Dispatch(
                     barring.keeper()::holdsWholeHistory, barring.replicaLoop()));
     new LateFacts(leading, awaited).start();
     var errands = new Errands(leading, facts);
+    lane.onLeading(
+        () -> {
+          world.gateways().callRoll(world.dispatchLoop(), lane.number());
+          world.gateways().callRoll(world.loop(), lane.number());
+          world.loop().execute(errands::beat);
+        });
     var clearing = CurrentClearing.of(barring);
     new BatchSender(world, clearing, open, notes, refusals).start();
     new Canceller(world, lane).start(clearing);

@@ -57,6 +57,9 @@ final class Dispatcher {
   /** Questions and holds cost little each, and much for each request. */
   private static final long SLOW_BEAT_NANOS = 4 * BEAT_NANOS;
 
+  /** A later word of an execution has been held up, and the money may have come back since. */
+  private static final long STILL_NEWS_NANOS = Duration.ofSeconds(8).toNanos();
+
   private static final Duration REVIEW = Duration.ofMillis(50);
   private static final int SLOTS_IN_QUESTION = 2048;
 
@@ -151,7 +154,7 @@ final class Dispatcher {
     if (untaken++ == 0) {
       progressAt = row.openedAt;
     }
-    if (paymentSideDown || !row.source.isNew() || first.pauseMillis() > 0) {
+    if (paymentSideDown || !row.source.isNew() || first.pauseMillis() > 0 || first.action() == NextStep.Action.ASK) {
       release(row);
     }
     take(row, first);
@@ -212,6 +215,9 @@ final class Dispatcher {
 
   /** Tells the book how it stands, and closes it. */
   private void end(OpenPayout row) {
+    if (row.isClosed()) {
+      return;
+    }
     if (row.follower.isPresent() && row.known().isParked()) {
       // It may have been taken back from a file, and then goes on once its ref allows that.
       news.add(new Note(row.slot, Note.Next.AWAIT_REF));
@@ -226,7 +232,11 @@ final class Dispatcher {
     close(row);
   }
 
+  /** A late answer may have closed it while its next step was under way. */
   private void close(OpenPayout row) {
+    if (row.isClosed()) {
+      return;
+    }
     PayoutTrace.passed(PayoutTrace.Point.CLOSED, lane, row.slot);
     table.remove(row.slot);
     release(row);
@@ -399,6 +409,28 @@ final class Dispatcher {
     @Override
     public void executed(BitSet positions) {
       paid(positions, row -> closeAs(Delivered.PAID, row));
+    }
+
+    /** Their next tries could only find that out, and much later. */
+    @Override
+    public void executedAfterAll(BitSet positions) {
+      if (loop.nanoTime() - at >= STILL_NEWS_NANOS) {
+        return;
+      }
+      var waiting = new BitSet();
+      positions.stream().filter(this::isStillOpen).forEach(waiting::set);
+      if (!waiting.isEmpty()) {
+        notes.executed(lane, firstSlot, waiting);
+        waiting.stream()
+            .mapToObj(position -> Objects.requireNonNull(table.get(firstSlot + position)))
+            .forEach(row -> closeAs(Delivered.PAID, row));
+        wantTurn();
+      }
+    }
+
+    private boolean isStillOpen(int position) {
+      OpenPayout row = table.get(firstSlot + position);
+      return row != null && row.priority == Priority.INSTANT && row.openedAt - at <= 0;
     }
 
     @Override

@@ -110,7 +110,8 @@ public final class Errands implements Queues {
     return Math.min(backOff, step.nextDue().map(wait -> wait.dividedBy(BEAT) + 1).orElse(backOff));
   }
 
-  private void beat() {
+  /** Also called as soon as this node leads. */
+  void beat() {
     beat++;
 
     if (!lane.leadsWhole() || !world.rules().clock().isSettled()) {

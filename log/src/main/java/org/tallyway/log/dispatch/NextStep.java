@@ -28,6 +28,7 @@ record NextStep(Action action, long pauseMillis) {
   record Case(Source source, Priority priority, boolean follows, int tries) {}
 
   static final NextStep SEND = new NextStep(Action.SEND, 0);
+  static final NextStep ASK = new NextStep(Action.ASK, 0);
   static final NextStep END = new NextStep(Action.END, 0);
 
   /** A window is filled for a second, and is then sealed and audited (journal/plain-payouts.md). */
@@ -52,7 +53,14 @@ record NextStep(Action action, long pauseMillis) {
 
   /** For one that another node or an earlier try may have sent, given the ledger's word. */
   static NextStep first(Case payout, PaymentOutcome heard) {
-    return heard == PaymentOutcome.AT_BANK ? askAgain(payout) : SEND;
+    boolean cashOut = payout.priority == Priority.INSTANT;
+    return switch (heard) {
+      // That word may rest on a gateway that is lost, and only a question has its bank asked.
+      case AT_BANK -> cashOut ? ASK : askAgain(payout);
+      // Few questions about a file are out at once, so its look-ups delay no cash-out's.
+      case IN_DOUBT -> cashOut ? SEND : ASK;
+      default -> SEND;
+    };
   }
 
   /** Given what the payment side says of one that was last at its bank. */

@@ -77,6 +77,7 @@ final class OpenPayout {
   private Delivered known = Delivered.NOT_SENT;
   private PaymentOutcome soFar = PaymentOutcome.AT_BANK;
   private boolean taken;
+  private boolean closed;
 
   /** {@code bank} is the payout's, in a copy that rows share. It is {@code index} to its call. */
   OpenPayout(
@@ -104,7 +105,7 @@ final class OpenPayout {
   }
 
   boolean mayGoOn(long now) {
-    return now - deadline < 0
+    return !closed && now - deadline < 0
         && (source != Source.BATCH
             || firstCall.waiter.isWanted()
             || laterWaits.stream().anyMatch(wait -> wait.call.waiter.isWanted()));
@@ -174,9 +175,17 @@ final class OpenPayout {
 
   void sayEnded() {
     tell((waiter, index) -> waiter.ended(index, known));
+    closed = true;
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   private void tell(ObjIntConsumer<Waiter> news) {
+    if (closed) {
+      return;
+    }
     news.accept(firstCall.waiter(), firstIndex);
     for (int i = 0; i < laterWaits.size(); i++) {
       news.accept(laterWaits.get(i).call.waiter(), laterWaits.get(i).index);

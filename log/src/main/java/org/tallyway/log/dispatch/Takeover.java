@@ -1,5 +1,7 @@
 package org.tallyway.log.dispatch;
 
+import org.tallyway.protocol.payment.SlotId;
+import org.tallyway.log.link.Rounds;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -20,7 +22,8 @@ import org.tallyway.spend.OutcomeRule;
 /**
  * Sees to the payouts that the last leader had in hand, with no entry in the book. Those that never
  * left are opened at once. Those at their banks are left to their facts, since a repeat opens any
- * that somebody waits for (journal/open-payouts.md). Used on the world's loop.
+ * that somebody waits for (journal/open-payouts.md). But cash-outs' banks are asked meanwhile, in
+ * case their gateways are lost too. Used on the world's loop.
  *
  * @param nextSlot the first slot that this leader gave
  * @param utcMs when it began
@@ -29,7 +32,14 @@ record Takeover(Leading leading, long nextSlot, long utcMs) {
   /** Two leaders' calendars may differ by this much. */
   private static final long SLACK_MS = 5_000;
 
+  private static final long BUSY_MS = 3_000;
+
   private record Heard(Tracked payout, PaymentOutcome outcome, Optional<Payable> toOpen) {}
+
+  /** Whether this leader may still be busy with the repeats of cash-outs. */
+  boolean isRecent() {
+    return Math.abs(leading.world().rules().clock().millis() - utcMs) < BUSY_MS;
+  }
 
   /** An old slot that was taken in hand later, as from a batch, is not the last leader's. */
   boolean inherits(long slot, long sinceUtcMs) {
@@ -48,6 +58,36 @@ record Takeover(Leading leading, long nextSlot, long utcMs) {
             .mapToObj(i -> new Heard(had.get(i), words.get(i).outcome(), Optional.empty()))
             .filter(this::mayGoOn)
             .toList();
+    follow(wanted.stream().filter(this::mayBeStranded).map(Heard::payout).toList(), readAt);
+    return seeTo(wanted, readAt);
+  }
+
+  private boolean mayBeStranded(Heard heard) {
+    return heard.outcome == PaymentOutcome.AT_BANK
+        && heard.payout.urgent()
+        && !leading.open().isInHand(heard.payout.slot());
+  }
+
+  /** Then a repeat finds each paid, or on its way again, however long it takes to get here. */
+  private void follow(List<Tracked> cashOuts, long readAt) {
+    int lane = leading.lane().number();
+    leading
+        .world()
+        .gateways()
+        .follow(
+            leading.world().loop(),
+            cashOuts.stream().map(each -> new SlotId(lane, each.slot())).toList(),
+            words -> {
+              List<Heard> unsent =
+                  IntStream.range(0, cashOuts.size())
+                      .mapToObj(i -> new Heard(cashOuts.get(i), words.get(i).outcome(), Optional.empty()))
+                      .filter(each -> each.outcome != PaymentOutcome.AT_BANK && mayGoOn(each))
+                      .toList();
+              var _ = Rounds.orElse(Set.of(), seeTo(unsent, readAt));
+            });
+  }
+
+  private CompletableFuture<Set<Long>> seeTo(List<Heard> wanted, long readAt) {
     if (wanted.isEmpty()) {
       return CompletableFuture.completedFuture(Set.of());
     }

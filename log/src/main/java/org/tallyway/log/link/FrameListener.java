@@ -5,7 +5,7 @@ import org.tallyway.client.gateway.PaymentReply;
 
 /**
  * Hears what becomes of a {@link Frame}'s rows, by their positions, on the link's loop. Each set is
- * the listener's to keep. Each position ends exactly once, in any method but {@link #taken}.
+ * the listener's to keep. Each position ends exactly once, in any method but {@link #taken} and {@link #executedAfterAll}.
  */
 public interface FrameListener {
   /** Why rows have no answer. */
@@ -26,6 +26,9 @@ public interface FrameListener {
 
   /** Their banks accepted them because of this frame. */
   void executed(BitSet positions);
+
+  /** The same for cash-outs that have ended here as unanswered, since their gateway was slow. */
+  default void executedAfterAll(BitSet positions) {}
 
   /** Their banks accepted them earlier. Money may have come back since. */
   void spent(BitSet positions);

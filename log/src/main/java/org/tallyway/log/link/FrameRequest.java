@@ -79,6 +79,7 @@ final class FrameRequest implements FrameAnswer.Listener {
   private boolean anyPassed;
 
   private boolean garbled;
+  private boolean gaveUpSome;
 
   FrameRequest(
       LinkedGateways gateways,
@@ -123,7 +124,7 @@ final class FrameRequest implements FrameAnswer.Listener {
             Map.of("content-type", FrameAnswer.FRAME_TYPE),
             body,
             timeout);
-    gateway.send(priority.mark(SameRelease.authorize(request, token)), this::read, this::ended);
+    gateway.send(priority.mark(SameRelease.authorize(request, token)), this::read, this::ended, this::read);
   }
 
   long sentAt() {
@@ -196,6 +197,7 @@ final class FrameRequest implements FrameAnswer.Listener {
 
   private void fail(Part part, BitSet positions, Silence why, long pauseMillis) {
     if (!positions.isEmpty()) {
+      gaveUpSome = true;
       close(part, positions);
       putOff(part, positions, why, pauseMillis);
     }
@@ -230,6 +232,16 @@ final class FrameRequest implements FrameAnswer.Listener {
   @Override
   public void executed(BitSet rows) {
     anyPassed = true;
+    if (gaveUpSome && priority == Priority.INSTANT) {
+      forEachPart(
+          rows,
+          (part, positions) -> {
+            positions.andNot(part.open);
+            if (!positions.isEmpty()) {
+              part.listener.executedAfterAll(positions);
+            }
+          });
+    }
     end(
         rows,
         (part, positions) -> {

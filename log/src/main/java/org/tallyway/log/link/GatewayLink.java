@@ -96,7 +96,14 @@ public final class GatewayLink {
       return;
     }
     LinkedGateway gateway = gateways.forQuestion();
-    gateway.send(request.apply(gateway.url()).withToken(service.get().token()), parts, done);
+    gateway.send(request.apply(gateway.url()).withToken(service.get().token()), parts, done, _ -> {});
+  }
+
+  void callRoll(int lane) {
+    if (followList()) {
+      gateways.beginAt(lane);
+      gateways.callRoll();
+    }
   }
 
   static Duration timeoutWithin(Duration timeLeft) {

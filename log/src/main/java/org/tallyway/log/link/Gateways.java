@@ -78,6 +78,19 @@ public final class Gateways {
     loop.every(REVIEW, review);
   }
 
+  /**
+   * Finds out which of a lane's gateways answer, before this loop gives them work. What took the
+   * last leader has often taken gateways too. Any thread may call.
+   */
+  public void callRoll(Loop loop, int lane) {
+    loop.execute(
+        () -> {
+          if (areKnown()) {
+            link(loop).callRoll(lane);
+          }
+        });
+  }
+
   public boolean areKnown() {
     return !service.get().urls().isEmpty();
   }

@@ -70,7 +70,9 @@ final class GatewaysByBank {
       standings.clear();
     }
     gateways.beginAt(frame.batch().header().message().lane());
-    LinkedGateway usual = gateways.forFrame(gateways.atWork(_ -> true));
+    List<LinkedGateway> working = gateways.atWork(_ -> true);
+    LinkedGateway usual = gateways.forFrame(working);
+    usual = priority == Priority.INSTANT ? gateways.forTrial(working).orElse(usual) : usual;
     long now = loop.nanoTime();
     List<Share> shares = new ArrayList<>(1);
     Map<String, LinkedGateway> byBank = new HashMap<>();

@@ -31,12 +31,21 @@ final class LinkedGateway {
   /** Silence after which it is probed, and then the wait after which new work avoids it. */
   private static final long QUIET_NANOS = Duration.ofMillis(100).toNanos();
 
+  /** Beyond its usual round trip. */
+  private static final long ANSWERING_NANOS = Duration.ofMillis(20).toNanos();
+
+  private static final long JUST_NOW_NANOS = Duration.ofMillis(300).toNanos();
+
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration GREETING_TIMEOUT = Duration.ofSeconds(2);
   private static final long FULL_NANOS = Duration.ofMillis(250).toNanos();
   private static final long FIRST_SHUNNING_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long LONGEST_SHUNNING_NANOS = 8 * FIRST_SHUNNING_NANOS;
-  private static final int ROUND_TRIPS_KEPT = 4;
+  private static final int PASSAGES_FOR_PARDON = 20;
+
+  /** Half a minute's, so that a spell of work does not make a near gateway seem distant. */
+  private static final int ROUND_TRIPS_KEPT = 16;
+
   private static final long WARNING_PAUSE_NANOS = Duration.ofMinutes(1).toNanos();
 
   /**
@@ -72,6 +81,9 @@ final class LinkedGateway {
   private boolean probing;
   private long probedAt;
 
+  /** Whether it has said nothing since a roll call. */
+  private boolean called;
+
   /** How long it has had requests and said nothing. A pause of this process does not count. */
   private long silentNanos;
 
@@ -79,6 +91,7 @@ final class LinkedGateway {
   private long fullUntil;
   private long shunnedUntil;
   private long shunningNanos;
+  private int promptPassages;
   private long warnedAt;
   private long lostWorkAt;
   private int doublings;
@@ -131,6 +144,25 @@ final class LinkedGateway {
 
   boolean isFit() {
     return isUp() && !isShunned() && !isFull();
+  }
+
+  /** Asks it for a sign of life, without which it {@link #isAbsent}. */
+  void call() {
+    called = true;
+    probe(true);
+  }
+
+  boolean isAbsent() {
+    return called && loop.nanoTime() - probedAt > roundTripNanos + ANSWERING_NANOS;
+  }
+
+  /** If it has not, it is asked to. */
+  boolean hasJustAnswered() {
+    boolean has = loop.nanoTime() - heardAt < JUST_NOW_NANOS;
+    if (!has) {
+      probe(true);
+    }
+    return has;
   }
 
   /** When it last answered anything. */
@@ -195,6 +227,7 @@ final class LinkedGateway {
    */
   void shun() {
     long now = loop.nanoTime();
+    promptPassages = 0;
     if (!isShunned()) {
       shunningNanos =
           now - shunnedUntil < shunningNanos
@@ -204,12 +237,24 @@ final class LinkedGateway {
     }
   }
 
+  /** One that had only paused keeps up again, and the others may be shunned in their turn. */
+  void passedWhileShunned(boolean promptly) {
+    promptPassages = promptly ? promptPassages + 1 : 0;
+    if (promptPassages == PASSAGES_FOR_PARDON) {
+      shunnedUntil = loop.nanoTime();
+    }
+  }
+
   boolean isShunned() {
     return loop.nanoTime() - shunnedUntil < 0;
   }
 
-  /** {@code done} runs once, and no part comes after it. */
-  void send(Request request, Consumer<Response> parts, Consumer<HttpResult> done) {
+  /**
+   * {@code done} runs once, and no part comes after it.
+   *
+   * @param late is given the rest of the answer, if the gateway was left and answers after all
+   */
+  void send(Request request, Consumer<Response> parts, Consumer<HttpResult> done, Consumer<Response> late) {
     HttpResult known = unreachable;
     if (known != null) {
       loop.execute(() -> done.accept(known));
@@ -226,14 +271,14 @@ final class LinkedGateway {
             () -> flights.contains(flight),
             part -> {
               hear(part);
-              if (flights.contains(flight)) {
-                parts.accept(part);
-              }
+              (flights.contains(flight) ? parts : late).accept(part);
             },
             result -> {
               if (flights.remove(flight)) {
                 ended(result);
                 done.accept(result);
+              } else if (result instanceof HttpResult.Answered(Response last) && last.status() == 200) {
+                late.accept(last);
               }
             });
   }
@@ -251,6 +296,7 @@ final class LinkedGateway {
   private void hear(Response response) {
     silentNanos = 0;
     heardAt = loop.nanoTime();
+    called = false;
     if (response.header(Response.LEAVING_HEADER) != null) {
       avoid();
     }
@@ -315,6 +361,7 @@ final class LinkedGateway {
   }
 
   private void probed(HttpResult health, long nanos) {
+    called = false;
     unreachable =
         nanos < QUIET_NANOS && flights.isEmpty() && health instanceof HttpResult.NotSent refused
             ? refused

@@ -1,5 +1,6 @@
 package org.tallyway.log.link;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
@@ -152,6 +153,11 @@ final class LinkedGateways {
         .toList();
   }
 
+  /** Those of the team that do not answer at once get no work until they do. */
+  void callRoll() {
+    team().forEach(LinkedGateway::call);
+  }
+
   boolean isCalm() {
     return loop.nanoTime() - calmFrom >= 0;
   }
@@ -177,15 +183,36 @@ final class LinkedGateways {
    * cause.
    */
   List<LinkedGateway> atWork(Predicate<LinkedGateway> allowed) {
-    long nearest = nearestOf(allowed);
+    List<LinkedGateway> present = firstOf(roster(its -> !its.isAbsent() && allowed.test(its)));
+    return present.isEmpty() ? firstOf(roster(allowed)) : present;
+  }
+
+  /**
+   * The team, with a stand-in for each that has failed or is not allowed. Slowness brings in none:
+   * it would be cold, and so slower, and its compiler would slow its neighbours in turn
+   * (journal/a-cut-site.md).
+   */
+  private List<LinkedGateway> roster(Predicate<LinkedGateway> allowed) {
+    List<LinkedGateway> roster = new ArrayList<>(Math.min(TEAM, all.size()));
+    for (int i = 0; i < all.size() && roster.size() < TEAM; i++) {
+      LinkedGateway gateway = all.get((first + i) % all.size());
+      if (gateway.isReady() && allowed.test(gateway)) {
+        roster.add(gateway);
+      }
+    }
+    return roster;
+  }
+
+  private List<LinkedGateway> firstOf(List<LinkedGateway> roster) {
+    long nearest = nearestOf(roster);
     List<LinkedGateway> working = new ArrayList<>();
     int able = 0;
     int tried = 0;
     for (int i = 0;
-        i < all.size() && able < AT_WORK && (tried < MOST_AT_WORK || working.isEmpty());
+        i < roster.size() && able < AT_WORK && (tried < MOST_AT_WORK || working.isEmpty());
         i++) {
-      LinkedGateway gateway = all.get((first + i) % all.size());
-      if (gateway.isReady() && isNear(gateway, i, nearest) && allowed.test(gateway)) {
+      LinkedGateway gateway = roster.get(i);
+      if (isNear(gateway, i, nearest)) {
         tried++;
         if (gateway.isUp()) {
           working.add(gateway);
@@ -194,21 +221,42 @@ final class LinkedGateways {
       }
     }
     if (working.stream().noneMatch(this::keepsUp)) {
-      // Only a frame that passes elsewhere can show that it is not the ledger.
-      all.stream()
-          .filter(its -> its.roundTripNanos() - nearest > NEAR_NANOS)
-          .filter(its -> its.isFit() && allowed.test(its) && !working.contains(its))
-          .findFirst()
-          .ifPresent(working::add);
+      distant(roster, working).filter(this::hasJustPassed).findFirst().ifPresent(working::add);
     }
     return working;
   }
 
-  private long nearestOf(Predicate<LinkedGateway> allowed) {
+  /**
+   * The distant gateway that should have the next frame of cash-outs, if none of these keeps up.
+   * Only a frame that passes elsewhere can show that it is not the ledger, and one is enough.
+   */
+  Optional<LinkedGateway> forTrial(List<LinkedGateway> working) {
+    if (working.stream().anyMatch(this::keepsUp)) {
+      return Optional.empty();
+    }
+    List<LinkedGateway> distant = distant(roster(_ -> true), working).toList();
+    return distant.stream().anyMatch(its -> !its.awaited.isEmpty())
+        ? Optional.empty()
+        : distant.stream().filter(LinkedGateway::hasJustAnswered).findFirst();
+  }
+
+  private Stream<LinkedGateway> distant(List<LinkedGateway> roster, List<LinkedGateway> working) {
+    long nearest = nearestOf(roster);
+    return roster.stream()
+        .filter(its -> its.roundTripNanos() - nearest > NEAR_NANOS)
+        .filter(its -> its.isFit() && !working.contains(its));
+  }
+
+  private boolean hasJustPassed(LinkedGateway gateway) {
+    Passage last = passages.get(gateway);
+    return last != null && loop.nanoTime() - last.sentAt() < LATE_NANOS;
+  }
+
+  private static long nearestOf(List<LinkedGateway> roster) {
     long nearest = Long.MAX_VALUE;
-    for (LinkedGateway gateway : all) {
+    for (LinkedGateway gateway : roster) {
       long nanos = gateway.roundTripNanos();
-      if (nanos > 0 && nanos < nearest && gateway.isFit() && allowed.test(gateway)) {
+      if (nanos > 0 && nanos < nearest && gateway.isFit()) {
         nearest = nanos;
       }
     }
@@ -275,16 +323,22 @@ final class LinkedGateways {
   private void measure() {
     if (all.size() > 1 && loop.nanoTime() - measuredAt >= MEASURING_NANOS) {
       measuredAt = loop.nanoTime();
-      for (int i = 0; i < Math.min(MEASURED_AT_ONCE, all.size()); i++) {
-        measuringTurn = (measuringTurn + 1) % all.size();
-        all.get(measuringTurn).probe(true);
+      List<LinkedGateway> roster = roster(_ -> true);
+      for (int i = 0; i < Math.min(MEASURED_AT_ONCE, roster.size()); i++) {
+        measuringTurn = (measuringTurn + 1) % roster.size();
+        roster.get(measuringTurn).probe(true);
       }
     }
   }
 
   /** A gateway has taken all the cash-outs of a request, and turned none away. */
   void passed(LinkedGateway gateway, long sentAt) {
-    passages.put(gateway, new Passage(gateway, sentAt, loop.nanoTime() - sentAt));
+    long took = loop.nanoTime() - sentAt;
+    passages.put(gateway, new Passage(gateway, sentAt, took));
+    if (gateway.isShunned()) {
+      overtaking(gateway, sentAt - LATE_NANOS)
+          .ifPresent(quickest -> gateway.passedWhileShunned(took < SLACK * quickest.tookNanos()));
+    }
   }
 
   private void review(LinkedGateway gateway) {

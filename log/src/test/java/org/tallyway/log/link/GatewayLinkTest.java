@@ -249,6 +249,11 @@ class GatewayLinkTest {
           }
 
           @Override
+          public void executedAfterAll(BitSet positions) {
+            heard.add(name + " executed after all " + positions);
+          }
+
+          @Override
           public void spent(BitSet positions) {
             heard.add(name + " spent " + positions);
           }
@@ -533,6 +538,100 @@ class GatewayLinkTest {
     sendFor(link, 1000);
 
     assertThat(heard).filteredOn(its -> its.contains("executed")).hasSizeGreaterThan(45);
+  }
+
+  @Test
+  void aGatewayThatWasOnlySlowIsStillHeardWhenItHasPaid() {
+    GatewayLink link = linkTo(2);
+    gateways.getFirst().claiming = Duration.ofSeconds(1);
+    send(link, "slow", frameOf(1), Priority.INSTANT);
+    sendFor(link, 1200);
+
+    assertThat(heard).containsSubsequence("slow UNKNOWN {0} 0", "slow executed after all {0}");
+  }
+
+  @Test
+  void soIsOneThatWasLeftForItsSilence() {
+    GatewayLink link = linkTo(2);
+    gateways.getFirst().atBank = Duration.ofSeconds(1);
+    send(link, "slow", frameOf(1), Priority.INSTANT);
+    run(20);
+    gateways.getFirst().frozen = true;
+    run(800);
+    gateways.getFirst().frozen = false;
+    run(400);
+
+    assertThat(heard).containsExactly("slow UNKNOWN {0} 0", "slow executed after all {0}");
+  }
+
+  @Test
+  void theHiccupsOfTheLedgerAndOfColdGatewaysDrawInNoneBeyondTheTeam() {
+    hosts = number -> "machine-" + number % 9;
+    GatewayLink link = linkFrom(0, number -> number % 3);
+    Frame frame = frameOf(40);
+    for (int tick = 0; tick < 6000; tick++) {
+      boolean hiccup = tick % 100 < 20;
+      for (Fake gateway : gateways) {
+        int millis = hiccup ? 400 : 100;
+        gateway.claiming = Duration.ofMillis(gateway.distance.toMillis() > 1 ? 1000 : millis);
+      }
+      send(link, "f", frame, Priority.INSTANT);
+      run(20);
+    }
+
+    assertThat(gateways).filteredOn(its -> its.rows > 0).hasSizeLessThanOrEqualTo(24);
+    int distant =
+        gateways.stream().filter(its -> its.distance.toMillis() > 1).mapToInt(its -> its.rows).sum();
+    assertThat(distant).as("of 240,000").isLessThan(4800);
+  }
+
+  @Test
+  void aGatewayThatKeepsUpAgainAfterAPauseSoonHasItsFullShare() {
+    GatewayLink link = linkTo(2);
+    gateways.forEach(its -> its.claiming = Duration.ofMillis(100));
+    Frame frame = frameOf(100);
+    for (int tick = 0; tick < 800; tick++) {
+      gateways.getFirst().claiming = Duration.ofMillis(tick >= 100 && tick < 110 ? 600 : 100);
+      if (tick == 500) {
+        gateways.forEach(its -> its.rows = 0);
+      }
+      send(link, "f", frame, Priority.INSTANT);
+      run(10);
+    }
+
+    assertThat(gateways.getFirst().rows).as("of 30,000").isGreaterThan(13_000);
+  }
+
+  @Test
+  void aNewLeaderGivesNothingToGatewaysThatMissItsRollCall() {
+    GatewayLink link = linkTo(6);
+    link.followList();
+    run(500);
+    gateways.subList(0, 2).forEach(its -> its.frozen = true);
+
+    link.callRoll(0);
+    run(30);
+    sendFor(link, 1000);
+    run(100);
+
+    assertThat(heard).hasSize(50).containsOnly("later executed {0}");
+  }
+
+  @Test
+  void aSlowLedgerSendsNoCashOutToADistantSiteThatIsLost() {
+    GatewayLink link = linkTo(6);
+    gateways.subList(1, 6).forEach(its -> its.distance = Duration.ofMillis(30));
+    sendFor(link, 2000);
+    run(1000);
+    gateways.subList(1, 5).forEach(its -> its.frozen = true);
+    gateways.forEach(its -> its.claiming = Duration.ofMillis(400));
+    heard.clear();
+
+    sendFor(link, 2000);
+    run(1000);
+
+    assertThat(heard).hasSize(100).containsOnly("later executed {0}");
+    assertThat(gateways.getLast().rows).isPositive();
   }
 
   @Test

@@ -1,9 +1,7 @@
 package org.tallyway.log;
 
-import org.tallyway.runtime.http.HttpClient;
-import org.tallyway.runtime.Loop;
-import java.time.Duration;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,6 +37,8 @@ import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.BatchFrame;
 import org.tallyway.protocol.receipt.Receipt;
 import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.runtime.Loop;
+import org.tallyway.runtime.http.HttpClient;
 import org.tallyway.runtime.http.HttpResult;
 import org.tallyway.runtime.http.Request;
 import org.tallyway.runtime.http.Response;

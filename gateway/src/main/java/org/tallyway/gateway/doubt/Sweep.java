@@ -151,7 +151,7 @@ public final class Sweep {
       read(
           List.of(bank),
           from,
- PAGE_LIMIT,
+          PAGE_LIMIT,
           reply -> reply.ifPresentOrElse(page -> workThrough(bank, page, PAGE_LIMIT), retry));
     } else {
       retry.run();

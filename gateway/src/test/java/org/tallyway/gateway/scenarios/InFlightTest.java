@@ -1,18 +1,18 @@
 package org.tallyway.gateway.scenarios;
 
-import org.tallyway.gateway.bank.keyed.KeyedBank;
-import org.tallyway.gateway.bank.BankAnswer;
-import org.tallyway.client.payout.Priority;
-import java.util.stream.IntStream;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.tallyway.client.payout.Priority;
+import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.gateway.bank.keyed.KeyedBank;
 import org.tallyway.gateway.doubt.UnderWay;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;

@@ -1,8 +1,8 @@
 package org.tallyway.ledger.rules;
 
-import java.util.BitSet;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.tallyway.protocol.payment.Run;

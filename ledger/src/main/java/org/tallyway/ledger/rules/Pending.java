@@ -50,7 +50,8 @@ final class Pending {
   void add(SlotId slot, long ageMillis, boolean lost, long now) {
     swept(now);
     Notes inRun =
-        notes.computeIfAbsent(slot.run(), _ -> new Notes(new BitSet(), new byte[Run.SLOTS], new BitSet(0)));
+        notes.computeIfAbsent(
+            slot.run(), _ -> new Notes(new BitSet(), new byte[Run.SLOTS], new BitSet(0)));
     if (!inRun.offsets().get(slot.offset())) {
       inRun.strays().set(slot.offset(), lost);
     }

@@ -1,6 +1,5 @@
 package org.tallyway.ledger.rules;
 
-import org.tallyway.client.payout.Priority;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import org.tallyway.client.payout.Priority;
 import org.tallyway.ledger.store.ClaimSources;
 import org.tallyway.ledger.store.ClaimStore;
 import org.tallyway.ledger.store.OrderLink;
@@ -95,7 +95,9 @@ public final class Spending {
       if (untied && slot.leaf() != null) {
         lowestNew = Math.min(lowestNew, presented.slot().offset());
       }
-      if (state instanceof SlotState.Held(OpenClaim claim) && !openClaims.takeTurnToAsk(claim, bundle.plain().equals(Optional.of(Priority.INSTANT)))) {
+      if (state instanceof SlotState.Held(OpenClaim claim)
+          && !openClaims.takeTurnToAsk(
+              claim, bundle.plain().equals(Optional.of(Priority.INSTANT)))) {
         state = new SlotState.AtBank(claim);
       }
       states.add(refusals.told(presented.slot(), presented.leaf(), state));

@@ -154,7 +154,10 @@ final class Dispatcher {
     if (untaken++ == 0) {
       progressAt = row.openedAt;
     }
-    if (paymentSideDown || !row.source.isNew() || first.pauseMillis() > 0 || first.action() == NextStep.Action.ASK) {
+    if (paymentSideDown
+        || !row.source.isNew()
+        || first.pauseMillis() > 0
+        || first.action() == NextStep.Action.ASK) {
       release(row);
     }
     take(row, first);

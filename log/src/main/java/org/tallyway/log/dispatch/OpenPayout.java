@@ -105,7 +105,8 @@ final class OpenPayout {
   }
 
   boolean mayGoOn(long now) {
-    return !closed && now - deadline < 0
+    return !closed
+        && now - deadline < 0
         && (source != Source.BATCH
             || firstCall.waiter.isWanted()
             || laterWaits.stream().anyMatch(wait -> wait.call.waiter.isWanted()));

@@ -1,7 +1,5 @@
 package org.tallyway.log.dispatch;
 
-import org.tallyway.protocol.payment.SlotId;
-import org.tallyway.log.link.Rounds;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -13,10 +11,12 @@ import org.tallyway.client.payout.Priority;
 import org.tallyway.log.book.PayoutRules;
 import org.tallyway.log.book.Stage;
 import org.tallyway.log.book.Tracked;
+import org.tallyway.log.link.Rounds;
 import org.tallyway.log.link.StoredReceipts;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.decision.PaymentOutcome;
 import org.tallyway.protocol.decision.PaymentReport;
+import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.spend.OutcomeRule;
 
 /**
@@ -80,7 +80,8 @@ record Takeover(Leading leading, long nextSlot, long utcMs) {
             words -> {
               List<Heard> unsent =
                   IntStream.range(0, cashOuts.size())
-                      .mapToObj(i -> new Heard(cashOuts.get(i), words.get(i).outcome(), Optional.empty()))
+                      .mapToObj(
+                          i -> new Heard(cashOuts.get(i), words.get(i).outcome(), Optional.empty()))
                       .filter(each -> each.outcome != PaymentOutcome.AT_BANK && mayGoOn(each))
                       .toList();
               var _ = Rounds.orElse(Set.of(), seeTo(unsent, readAt));

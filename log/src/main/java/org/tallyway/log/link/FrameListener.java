@@ -5,7 +5,8 @@ import org.tallyway.client.gateway.PaymentReply;
 
 /**
  * Hears what becomes of a {@link Frame}'s rows, by their positions, on the link's loop. Each set is
- * the listener's to keep. Each position ends exactly once, in any method but {@link #taken} and {@link #executedAfterAll}.
+ * the listener's to keep. Each position ends exactly once, in any method but {@link #taken} and
+ * {@link #executedAfterAll}.
  */
 public interface FrameListener {
   /** Why rows have no answer. */

@@ -124,7 +124,8 @@ final class FrameRequest implements FrameAnswer.Listener {
             Map.of("content-type", FrameAnswer.FRAME_TYPE),
             body,
             timeout);
-    gateway.send(priority.mark(SameRelease.authorize(request, token)), this::read, this::ended, this::read);
+    gateway.send(
+        priority.mark(SameRelease.authorize(request, token)), this::read, this::ended, this::read);
   }
 
   long sentAt() {

@@ -96,7 +96,8 @@ public final class GatewayLink {
       return;
     }
     LinkedGateway gateway = gateways.forQuestion();
-    gateway.send(request.apply(gateway.url()).withToken(service.get().token()), parts, done, _ -> {});
+    gateway.send(
+        request.apply(gateway.url()).withToken(service.get().token()), parts, done, _ -> {});
   }
 
   void callRoll(int lane) {

@@ -254,7 +254,11 @@ final class LinkedGateway {
    *
    * @param late is given the rest of the answer, if the gateway was left and answers after all
    */
-  void send(Request request, Consumer<Response> parts, Consumer<HttpResult> done, Consumer<Response> late) {
+  void send(
+      Request request,
+      Consumer<Response> parts,
+      Consumer<HttpResult> done,
+      Consumer<Response> late) {
     HttpResult known = unreachable;
     if (known != null) {
       loop.execute(() -> done.accept(known));
@@ -277,7 +281,8 @@ final class LinkedGateway {
               if (flights.remove(flight)) {
                 ended(result);
                 done.accept(result);
-              } else if (result instanceof HttpResult.Answered(Response last) && last.status() == 200) {
+              } else if (result instanceof HttpResult.Answered(Response last)
+                  && last.status() == 200) {
                 late.accept(last);
               }
             });

@@ -1,6 +1,5 @@
 package org.tallyway.log.link;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.tallyway.protocol.crypto.Sha256;
 import org.tallyway.runtime.Loop;
 

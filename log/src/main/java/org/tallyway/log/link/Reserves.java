@@ -69,6 +69,9 @@ final class Reserves {
 
   private static boolean isDue(LinkedGateway gateway, long now) {
     long pause = gateway.shares < REQUESTS_TO_WARM ? COLD_PAUSE_NANOS : WARM_PAUSE_NANOS;
-    return gateway.isFit() && !gateway.isAbsent() && gateway.untaken == 0 && now - gateway.sharedAt >= pause;
+    return gateway.isFit()
+        && !gateway.isAbsent()
+        && gateway.untaken == 0
+        && now - gateway.sharedAt >= pause;
   }
 }

@@ -581,7 +581,10 @@ class GatewayLinkTest {
 
     assertThat(gateways).filteredOn(its -> its.rows > 0).hasSizeLessThanOrEqualTo(24);
     int distant =
-        gateways.stream().filter(its -> its.distance.toMillis() > 1).mapToInt(its -> its.rows).sum();
+        gateways.stream()
+            .filter(its -> its.distance.toMillis() > 1)
+            .mapToInt(its -> its.rows)
+            .sum();
     assertThat(distant).as("of 240,000").isLessThan(4800);
   }
 

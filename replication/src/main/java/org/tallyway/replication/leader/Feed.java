@@ -34,6 +34,11 @@ final class Feed {
   private final GroupLog log;
   private final Sender sender;
   private final ArrayDeque<Sent> window = new ArrayDeque<>();
+  private final CatchUpPace pace = new CatchUpPace();
+
+  /** The entries from {@link #next} on that were read from the disk, and wait for their turn. */
+  private List<Entry> readAhead = List.of();
+
   private long windowBytes;
   private long next;
   private long lastSerial;
@@ -97,11 +102,18 @@ final class Feed {
 
   /** Sends whatever the window has room for. */
   void pump() {
-    while (!closed && !withheld && !reading && windowHasRoom() && next <= log.last().index()) {
+    while (!closed
+        && !withheld
+        && !reading
+        && windowHasRoom()
+        && next <= log.last().index()
+        && allowed() > 0) {
       if (skipIfForgotten()) {
         return;
       }
-      if (log.cached(next) == null) {
+      if (!readAhead.isEmpty()) {
+        sendRead(readAhead);
+      } else if (log.cached(next) == null) {
         readFromDisk();
       } else {
         send(log.cachedAfter(next - 1));
@@ -111,6 +123,10 @@ final class Feed {
 
   /** Entries stand in for a heartbeat only while they are answered, since that waits for a disk. */
   void tick() {
+    pace.tick(log.commitIndex(), next);
+    if (next <= log.commitIndex()) {
+      pump();
+    }
     boolean rests = isIdle() && restedTicks < MOST_RESTED_TICKS;
     restedTicks = rests ? restedTicks + 1 : 0;
     if (!rests && (!sentSinceTick || silentTicks > 0)) {
@@ -205,6 +221,10 @@ final class Feed {
     closed = true;
   }
 
+  private long allowed() {
+    return pace.allows(log.commitIndex(), next);
+  }
+
   private boolean windowHasRoom() {
     return window.isEmpty()
         || (windowBytes < WINDOW_BYTES && window.size() < Consensus.MAX_PENDING_ENTRIES);
@@ -222,6 +242,7 @@ final class Feed {
   private void rewind(long previous) {
     next = previous + 1;
     rewoundAt = lastSerial;
+    readAhead = List.of();
     window.clear();
     windowBytes = 0;
   }
@@ -234,25 +255,34 @@ final class Feed {
         entries -> {
           reading = false;
           if (!closed && next == first && !entries.isEmpty() && !skipIfForgotten()) {
-            send(entries);
+            sendRead(entries);
           }
           pump();
         });
   }
 
+  private void sendRead(List<Entry> entries) {
+    long first = next;
+    send(entries);
+    int sent = (int) (next - first);
+    readAhead = sent == entries.size() ? List.of() : entries.subList(sent, entries.size());
+  }
+
   private void send(Collection<Entry> available) {
     List<Entry> entries = new ArrayList<>();
     int bytes = 0;
+    long most = Math.min(allowed(), Consensus.MAX_PENDING_ENTRIES);
     for (Entry entry : available) {
       entries.add(entry);
       bytes += entry.bytes();
-      if (bytes >= MESSAGE_BYTES || entries.size() == Consensus.MAX_PENDING_ENTRIES) {
+      if (bytes >= MESSAGE_BYTES || entries.size() >= most) {
         break;
       }
     }
     lastSerial = sender.append(node, next - 1, entries, false);
     toldCommit = log.commitIndex();
     sentSinceTick = true;
+    pace.sent(log.commitIndex(), next, entries.size());
     next += entries.size();
     window.add(new Sent(next - 1, bytes));
     windowBytes += bytes;

@@ -61,7 +61,6 @@ On real processes, at 600 a second with keyed banks on a crowded machine, the sa
 
 ## What stands in the way
 
-- **A shard whose commits take over 6.5 s still pays nothing,** since every grant is too old. The door only keeps load from causing that.
+- **A shard whose commits take over 6.5 s still pays nothing,** since every grant is too old. The door only keeps load from causing that. A grant's life counts from the claim's leaving, as only that is sure to lie before any replica's count of the 10 s after which a person may rule. A cure must let a gateway renew a grant without a commit, and order that against a ruling on its way. That was reasoned about, and not tried.
 - **The interpreted ledger still changed leader seven times.** Its followers were too slow to answer in time, and the door sees only the leader's queue.
 - **A frozen leader costs a second half second when it thaws,** in the simulator. It is probably the leader's work of feeding it, and was not traced.
-- **Rows that the door turns away go to the back,** so under lasting overload of the ledger the order is lost: the slow ledger's run has cash-outs overtaken by 15 s.

@@ -27,6 +27,9 @@ A watch had one call at the leader, and a board node one note on its way. A gran
 | both | 53.4, 67 | 33.7, 38 |
 | both, and a third watch and three nodes are lost for 5 s and return | longest 68 | longest under 45 |
 
+With every role in the simulator (seed 1, three sites, 2,000 cash-outs and 3,000 rows a second), witnessing fell from 47 to 34 ms, and the leader's loop was as busy as before, within 3 points. A commit took 35 ms in both, so proposals already overlap. While the cut site healed, witnessing took 36 to 58 ms in the mean.
+A cut site's longest stall gained nothing. Over six seeds it was 1.53 to 2.11 s before, and 1.64 to 2.23 s after, longer in four of them.
+
 **The cost:** a far watch or board node now syncs up to 200 times a second for a shard, where it was about 30. A near one does so no more often, where it had no bound. A grant may wait up to 5 ms for the next mark.
 
 ## What was not built

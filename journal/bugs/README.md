@@ -765,6 +765,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [an-import-was-not-whole](an-import-was-not-whole.md) | An import said that it was whole, or left a paid id free |
 | [last-slot-halts-a-shard](last-slot-halts-a-shard.md) | One call with the greatest slot halted a shard for good |
 | [cancellation-holds-up-later-facts](cancellation-holds-up-later-facts.md) | A cancellation just as the last watch stopped kept later returns out of the feed |
+| [turned-away-claims-go-to-the-back](turned-away-claims-go-to-the-back.md) | Under overload, the ledger served new claims before those that it had declined |
 | [site-snapshot-pays-twice](site-snapshot-pays-twice.md) | A shard and its watches went back together, and paid twice |
 | [order-confirmed-with-no-copy](order-confirmed-with-no-copy.md) | An order was confirmed that no watch could give back |
 | [cold-leaders-used-up-the-eras](cold-leaders-used-up-the-eras.md) | Cold leaders used up a shard's eras |

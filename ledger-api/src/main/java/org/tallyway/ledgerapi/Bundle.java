@@ -81,6 +81,20 @@ public record Bundle(List<Presentation> presentations, byte[] receipts, Optional
     }
   }
 
+  /** Where a call of the log's claims begins in its lane, to within a batch. */
+  public static Optional<SlotId> placeOf(byte[] bundles) {
+    try {
+      var in = new Decoder(bundles);
+      if (in.u8() != VERSION || in.number() == 0 || in.number() != PLAIN) {
+        return Optional.empty();
+      }
+      var _ = in.choice(Priority.values());
+      return Optional.of(PackedReceipts.batchOf(in.bytes(Rpc.MAX_MESSAGE_BYTES).array()));
+    } catch (InvalidException malformed) {
+      return Optional.empty();
+    }
+  }
+
   public Run run() {
     return presentations.getFirst().slot().run();
   }

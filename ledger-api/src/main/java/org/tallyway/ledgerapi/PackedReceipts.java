@@ -85,6 +85,14 @@ public final class PackedReceipts {
             });
   }
 
+  /** The first slot of their batch. It reads only the header. */
+  static SlotId batchOf(byte[] packed) {
+    var in = new Decoder(packed);
+    var _ = in.u8();
+    BatchHeader header = Signed.decode(in, BatchHeader::decode).message();
+    return new SlotId(header.lane(), header.firstSlot());
+  }
+
   private static void visit(
       Decoder in, int lane, long first, int size, BiConsumer<SlotId, Hash> visitor) {
     if (!in.bool()) {

@@ -1,10 +1,11 @@
 package org.tallyway.ledger;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.rpc.RpcRequest;
@@ -35,8 +36,8 @@ final class Door {
 
   private final Loop front;
   private final Loop replica;
-  private final ArrayDeque<Call> urgent = new ArrayDeque<>();
-  private final ArrayDeque<Call> bulk = new ArrayDeque<>();
+  private final WaitingCalls<Call> urgent = new WaitingCalls<>();
+  private final WaitingCalls<Call> bulk = new WaitingCalls<>();
   private final SequencedSet<Call> inside = new LinkedHashSet<>();
   private long limitBytes = LEAST_BYTES;
   private long insideBytes;
@@ -49,14 +50,18 @@ final class Door {
     this.replica = replica;
   }
 
-  /** {@code handler} runs on the replica's loop. */
-  void take(RpcRequest request, boolean isUrgent, Consumer<RpcRequest> handler) {
+  /**
+   * @param first where its claims begin, if they are the log's, which sends again what is declined
+   * @param handler runs on the replica's loop
+   */
+  void take(
+      RpcRequest request, boolean isUrgent, Optional<SlotId> first, Consumer<RpcRequest> handler) {
     if (waitingBytes >= MOST_WAITING_BYTES) {
       request.decline(OVERLOADED);
       return;
     }
     var call = new Call(request, isUrgent, handler);
-    (isUrgent ? urgent : bulk).add(call);
+    (isUrgent ? urgent : bulk).add(call, first);
     waitingBytes += call.bytes;
     letIn();
   }
@@ -70,10 +75,10 @@ final class Door {
     turnAwayOld(urgent);
     turnAwayOld(bulk);
     while (!urgent.isEmpty() && insideBytes < limitBytes) {
-      urgent.remove().enter();
+      urgent.removeNext().enter();
     }
     while (!bulk.isEmpty() && (bulkInsideBytes == 0 || insideBytes < limitBytes / 2)) {
-      bulk.remove().enter();
+      bulk.removeNext().enter();
     }
     if (waitingBytes > 0 && !reviewing) {
       reviewing = true;
@@ -86,9 +91,10 @@ final class Door {
     }
   }
 
-  private void turnAwayOld(ArrayDeque<Call> line) {
-    while (!line.isEmpty() && line.element().isOlderThan(LONGEST_WAIT)) {
-      Call old = line.remove();
+  private void turnAwayOld(WaitingCalls<Call> line) {
+    while (!line.isEmpty() && line.longestWaiting().isOlderThan(LONGEST_WAIT)) {
+      Call old = line.longestWaiting();
+      line.remove(old);
       waitingBytes -= old.bytes;
       old.request.decline(OVERLOADED);
     }

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.rpc.RpcRequest;
 import org.tallyway.testkit.SimulatedClock;
@@ -27,6 +29,10 @@ class DoorTest {
   private int mostInside;
 
   private void offer(String name, boolean urgent, Duration commit) {
+    offer(name, urgent, Optional.empty(), commit);
+  }
+
+  private void offer(String name, boolean urgent, Optional<SlotId> first, Duration commit) {
     var request =
         new RpcRequest() {
           @Override
@@ -50,6 +56,7 @@ class DoorTest {
           @Override
           public void decline(String why) {
             declined.add(name);
+            first.ifPresent(_ -> offer(name, urgent, first, commit));
           }
         };
     Consumer<RpcRequest> handler =
@@ -63,7 +70,7 @@ class DoorTest {
                 call.reply(new byte[1]);
               });
         };
-    front.execute(() -> door.take(request, urgent, handler));
+    front.execute(() -> door.take(request, urgent, first, handler));
   }
 
   @Test
@@ -93,6 +100,34 @@ class DoorTest {
     assertThat(entered.size()).isBetween(30, 100);
     assertThat(Stream.concat(entered.stream(), declined.stream()))
         .containsExactlyElementsOf(IntStream.range(0, 200).mapToObj(i -> "call " + i).toList());
+  }
+
+  @Test
+  void claimsThatAreTurnedAwayAndComeAgainAreNotOvertaken() {
+    for (int turn = 0; turn < 400 && entered.size() < 400; turn++) {
+      replica.pause();
+      for (int i = 0; i < 10 && turn < 40; i++) {
+        int slot = 10 * turn + i;
+        offer("" + slot, true, Optional.of(new SlotId(0, slot)), Duration.ZERO);
+      }
+      clock.runFor(Duration.ofMillis(200));
+      replica.resume();
+      int before = entered.size();
+      clock.runUntil(() -> entered.size() > before && inside == 0, Duration.ofMillis(1));
+    }
+
+    assertThat(declined).isNotEmpty();
+    assertThat(entered.stream().map(Integer::valueOf)).hasSize(400).isSorted();
+  }
+
+  @Test
+  void aLaneWithHigherSlotsKeepsItsTurn() {
+    IntStream.range(0, 4).forEach(_ -> offer("inside", true, Duration.ofMillis(100)));
+    offer("old lane", true, Optional.of(new SlotId(0, 1000)), Duration.ZERO);
+    offer("new lane", true, Optional.of(new SlotId(1, 1)), Duration.ZERO);
+    clock.runFor(Duration.ofSeconds(1));
+
+    assertThat(entered).endsWith("old lane", "new lane");
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -62,6 +63,9 @@ public final class EdgeValues {
     this.random = random;
     making(long.class, this::number);
     making(Long.class, this::number);
+    making(
+        OptionalLong.class,
+        () -> random.nextBoolean() ? OptionalLong.empty() : OptionalLong.of(number()));
     making(int.class, () -> oneOf(INTS));
     making(Integer.class, () -> oneOf(INTS));
     making(boolean.class, random::nextBoolean);

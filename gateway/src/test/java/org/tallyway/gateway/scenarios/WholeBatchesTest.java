@@ -203,6 +203,8 @@ class WholeBatchesTest {
           LedgerWire.BUNDLES.encode(
               List.of(new Bundle(claims, packed, Optional.of(Priority.INSTANT))));
       assertThat(Bundle.areInstant(bytes)).isTrue();
+      assertThat(Bundle.placeOf(bytes).map(SlotId::slot))
+          .contains(parts.getFirst().header().firstSlot());
       assertThat(LedgerWire.BUNDLES.decode(bytes).getFirst().presentations()).isEqualTo(claims);
       byte[] cut = Arrays.copyOf(bytes, side.random.nextInt(bytes.length));
       assertThatThrownBy(() -> LedgerWire.BUNDLES.decode(cut)).isInstanceOf(InvalidException.class);

@@ -1,5 +1,6 @@
 package org.tallyway.gateway;
 
+import org.tallyway.gateway.bank.Places;
 import static org.tallyway.gateway.Declarations.IDEMPOTENCY_KEY;
 import static org.tallyway.gateway.Declarations.NEVER_RESENT;
 
@@ -49,7 +50,7 @@ import org.tallyway.gateway.bank.keyed.HttpProvider;
 import org.tallyway.gateway.bank.keyed.KeyedBank;
 import org.tallyway.gateway.bank.keyed.Provider;
 import org.tallyway.gateway.bank.keyed.ReadLimits;
-import org.tallyway.gateway.bank.keyed.SharedPlaces;
+import org.tallyway.gateway.bank.SharedPlaces;
 import org.tallyway.gateway.bank.keyed.Standing;
 import org.tallyway.gateway.bank.mirror.Awaited;
 import org.tallyway.gateway.bank.mirror.MirrorProvider;
@@ -146,6 +147,8 @@ final class BankAdapters {
   private final Map<String, FileBank> fileBanks = new ConcurrentHashMap<>();
   private final Map<String, BankNews> newsByBank = new HashMap<>();
   private final CompletableFuture<AmountCheck> amounts = new CompletableFuture<>();
+  private final CompletableFuture<Function<String, CompletableFuture<Optional<String>>>> reversals =
+      amounts.thenApply(AmountCheck::reversals);
   private final NodeContext context;
   private final Map<Path, Supplier<Tokens>> tokenFiles = new HashMap<>();
 
@@ -258,19 +261,14 @@ final class BankAdapters {
       }
       case "stripe" -> {
         URI url = url(bank);
-
-        IntSupplier gateways = this::gateways;
-        IntSupplier atOnce =
-            () -> requestsAtOnce(bank, StripeLimits.transfersAtOnce(gateways.getAsInt()));
-        SharedPlaces shared =
-            bank.options().containsKey("requests_at_once")
-                ? SharedPlaces.NOT_NEEDED
-                : StripeLimits.sharedPlaces(ledger, bank.name(), gateways);
+        int atOnce = requestsAtOnce(bank, StripeLimits.transfersAtOnce(gateways()));
         var keyed =
             new Keyed(
                 bank,
-                atOnce.getAsInt(),
-                StripeLimits.onReads(atOnce, gateways, place()).sharing(shared));
+                atOnce,
+                bank.options().containsKey("requests_at_once")
+                    ? StripeLimits.onReads(() -> atOnce, this::gateways, place())
+                    : StripeLimits.shared(ledger, bank.name(), this::gateways, place()));
         var options =
             new StripeProvider.Options(
                 isSet(bank, TEST_MODE), isSet(bank, NEVER_RESENT), Declarations.payeeCodes(bank));
@@ -298,9 +296,10 @@ final class BankAdapters {
         Capacity capacity = capacity(bank, SANDBOX_REQUESTS_ON_LOOP * loops);
         RequestPacer requestPacer = pacer(bank);
         var refusals = new Refusals(bank.name());
+        SharedPlaces places = placesOfLoops(bank);
         yield loop ->
             new HttpBank(
-                sandboxClient(loop, terms.url()), terms, capacity, requestPacer, news, refusals);
+                sandboxClient(loop, terms.url()), terms, capacity, places, requestPacer, news, refusals);
       }
       case "http" -> {
         HttpBank.Terms terms = httpTerms(bank, rail(bank));
@@ -314,10 +313,11 @@ final class BankAdapters {
         var settings = terms.fences() ? fenced : serial.resettingOnClose();
         RequestPacer requestPacer = pacer(bank);
         var refusals = new Refusals(bank.name());
+        SharedPlaces places = placesOfLoops(bank);
         yield loop -> {
           var opened =
               new HttpBank(
-                  HttpClient.open(loop, settings), terms, capacity, requestPacer, news, refusals);
+                  HttpClient.open(loop, settings), terms, capacity, places, requestPacer, news, refusals);
           idle.map(life -> life.dividedBy(2))
               .ifPresent(
                   period -> new Greeter(period, period).start(loop, () -> true, opened::probe));
@@ -396,12 +396,19 @@ final class BankAdapters {
     }
 
     Keyed(BankSettings bank, int usualRequests, ReadLimits reads) {
-      standing = new Standing(bank.name(), newsOf(bank), pacer(bank), reads, boardUtcMillis);
+      ReadLimits limits = reads.atMost(requestsAtOnce(bank, usualRequests));
+      standing = new Standing(bank.name(), newsOf(bank), pacer(bank), limits, boardUtcMillis);
       requests = capacity(bank, usualRequests).requests();
     }
 
     Bank bank(Loop loop, Provider provider) {
-      var bank = new KeyedBank(loop, provider, standing, requests);
+      var bank =
+          new KeyedBank(
+              loop,
+              provider,
+              standing,
+              requests,
+              reference -> reversals.thenCompose(log -> log.apply(reference)));
       if (loop.equals(context.loop())) {
         loop.execute(bank::followReturns);
         loop.execute(bank::checkRights);
@@ -468,6 +475,14 @@ final class BankAdapters {
 
   private static int requestsAtOnce(BankSettings bank, int usual) {
     return count(bank, "requests_at_once", usual, 1_000_000);
+  }
+
+  /** Each loop's share is one at least, so they must take turns if the bank allows fewer. */
+  private SharedPlaces placesOfLoops(BankSettings bank) {
+    int atOnce = requestsAtOnce(bank, loops);
+    return atOnce < loops
+        ? new Places(() -> atOnce, SharedPlaces.NOT_NEEDED)
+        : SharedPlaces.NOT_NEEDED;
   }
 
   /** One loop's share of what the bank allows a gateway. */

@@ -115,6 +115,7 @@ public final class HttpBank implements Bank {
   private final HttpClient http;
   private final Terms terms;
   private final Capacity capacity;
+  private final SharedPlaces places;
   private final String path;
   private final TroubleLog troubles;
   private boolean streams;
@@ -143,6 +144,19 @@ public final class HttpBank implements Bank {
       RequestPacer requestPacer,
       BankNews news,
       Refusals refusals) {
+    this(http, terms, capacity, SharedPlaces.NOT_NEEDED, requestPacer, news, refusals);
+  }
+
+  /** The same, where each request with transfers needs one of some places. */
+  public HttpBank(
+      HttpClient http,
+      Terms terms,
+      Capacity capacity,
+      SharedPlaces places,
+      RequestPacer requestPacer,
+      BankNews news,
+      Refusals refusals) {
+    this.places = places;
     this.refusals = refusals;
     this.requestPacer = requestPacer;
     this.news = news;
@@ -267,7 +281,7 @@ public final class HttpBank implements Bank {
             count,
             HttpBank::readSaid,
             (index, said) -> each.accept(heed(transfers.get(index), sentAt, said), index));
-    send(
+    sendInPlace(
         ListAnswer.streamed(request),
         transfers.getFirst().priority(),
         part -> {
@@ -377,12 +391,37 @@ public final class HttpBank implements Bank {
   }
 
   private void send(Request request, Consumer<HttpResult> done) {
-    send(request, Priority.INSTANT, _ -> {}, done);
+    sendInTurn(ClockReading.on(http.loop()), request, Priority.INSTANT, _ -> {}, done);
   }
 
-  private void send(
+  private void sendInPlace(
       Request request, Priority priority, Consumer<Response> parts, Consumer<HttpResult> done) {
     ClockReading handedAt = ClockReading.on(http.loop());
+    places.take(
+        http.loop(),
+        place -> {
+          if (place.isEmpty()) {
+            done.accept(NO_TURN);
+            return;
+          }
+          sendInTurn(
+              handedAt,
+              request,
+              priority,
+              parts,
+              result -> {
+                place.get().run();
+                done.accept(result);
+              });
+        });
+  }
+
+  private void sendInTurn(
+      ClockReading handedAt,
+      Request request,
+      Priority priority,
+      Consumer<Response> parts,
+      Consumer<HttpResult> done) {
     requestPacer.take(
         http.loop(),
         priority,

@@ -72,6 +72,41 @@ class HttpBankTest {
   }
 
   @Test
+  void loopsThatShareOnePlaceHaveOneRequestOut() {
+    var clock = new SimulatedClock();
+    var http = new ScriptedHttp(clock.newLoop(), _ -> Optional.empty());
+    var place = new Places(() -> 1, SharedPlaces.NOT_NEEDED);
+    var answers = new ArrayList<BankAnswer>();
+    Runnable sendFromAnotherLoop =
+        () ->
+            new HttpBank(
+                    http,
+                    new HttpBank.Terms(
+                        "b", "r", URI.create("http://bank"), () -> "", Set.of(Kind.PAY), true),
+                    new Capacity(1, 1),
+                    place,
+                    new RequestPacer(() -> Double.POSITIVE_INFINITY, http.loop().nanoTime()),
+                    BankNews.UNHEARD,
+                    new Refusals("b"))
+                .handOver(
+                    List.of(
+                        new Transfer(
+                            new Attempt("TW-1", 1),
+                            new Decision("d", "w", Kind.PAY, 1, "EUR", "b", "A1", null, null, null))),
+                    answers::addAll);
+
+    sendFromAnotherLoop.run();
+    sendFromAnotherLoop.run();
+    clock.runFor(Bank.PATIENCE.plusSeconds(1));
+
+    assertThat(http.posts()).hasSize(1);
+    assertThat(answers).containsExactly(BankAnswer.NOT_EXECUTED, BankAnswer.UNKNOWN);
+    sendFromAnotherLoop.run();
+    clock.runFor(Duration.ofSeconds(1));
+    assertThat(http.posts()).hasSize(2);
+  }
+
+  @Test
   void aRateLimitThatIsTrustedFreesTheTransfersAndNothingGoesUntilItIsOver() {
     var clock = new SimulatedClock();
     var limited =

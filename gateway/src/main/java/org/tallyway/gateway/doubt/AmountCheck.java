@@ -1,5 +1,7 @@
 package org.tallyway.gateway.doubt;
 
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.gateway.pay.RefSearch;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -30,6 +32,29 @@ public record AmountCheck(World world, LogKeys keys) {
                     CompletableFuture.completedFuture(slot)
                         .thenComposeAsync(reads::of, world.loop()))
             .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
+  }
+
+  /**
+   * Gives for a claw-back's reference that of the payment which it takes back. It gives nothing for
+   * any other, or if the log cannot say now. Any thread may ask it.
+   */
+  public Function<String, CompletableFuture<Optional<String>>> reversals() {
+    return decisions()
+        .andThen(
+            read ->
+                read.thenComposeAsync(
+                    decision ->
+                        decision
+                            .filter(it -> it.kind() == Kind.CLAWBACK && it.ref() != null)
+                            .map(this::paymentNamedBy)
+                            .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())),
+                    world.loop()));
+  }
+
+  private CompletableFuture<Optional<String>> paymentNamedBy(Decision clawBack) {
+    return RefSearch.find(world, clawBack)
+        .thenApply(
+            named -> named.filter(it -> it.kind().paysWorker()).map(RefSearch.Found::reference));
   }
 
   /** Whether an objection is to the amount itself, so that asking again cannot help. */

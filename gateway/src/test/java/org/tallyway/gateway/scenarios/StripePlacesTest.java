@@ -1,5 +1,7 @@
 package org.tallyway.gateway.scenarios;
 
+import org.tallyway.gateway.bank.keyed.ReadLimits;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -55,6 +57,48 @@ class StripePlacesTest {
     assertThat(answers).isSubsetOf(BankAnswer.EXECUTED, BankAnswer.NOT_EXECUTED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"8, 8", "19, 7", "19, 19", "36, 36", "300, 7"})
+  void theGatewaysThatHaveWorkFillThePlacesAndNoMore(int gateways, int atWork) {
+    for (KeyedBank each : start(gateways).subList(0, atWork)) {
+      IntStream.range(0, 10).forEach(_ -> payUntilDone(each));
+    }
+    side.clock.runFor(Duration.ofSeconds(6));
+
+    assertThat(mostOut).isEqualTo(PLACES);
+    assertThat(Collections.frequency(answers, BankAnswer.EXECUTED)).isEqualTo(10 * atWork);
+  }
+
+  @Test
+  void withoutTheLedgerAGatewayKeepsToItsEqualShare() {
+    KeyedBank gateway = start(12).getFirst();
+    side.cutOff.addAll(side.replicaNames.getFirst());
+
+    IntStream.range(0, 6).forEach(_ -> payUntilDone(gateway));
+    side.clock.runFor(Duration.ofSeconds(10));
+
+    assertThat(mostOut).isEqualTo(PLACES / 12);
+    assertThat(Collections.frequency(answers, BankAnswer.EXECUTED)).isEqualTo(6);
+  }
+
+  @Test
+  void theLoopsOfOneGatewayTakeTurnsAtItsOnlyPlace() {
+    var standing =
+        new Standing(
+            "stripe",
+            new NoNews(),
+            () -> Double.POSITIVE_INFINITY,
+            ReadLimits.none().atMost(1),
+            () -> OptionalLong.of(loop.utcMillis()),
+            loop.nanoTime());
+
+    IntStream.range(0, 4).forEach(_ -> payUntilDone(new KeyedBank(loop, new Stripe(), standing, 1)));
+    side.clock.runFor(Duration.ofSeconds(2));
+
+    assertThat(mostOut).isOne();
+    assertThat(Collections.frequency(answers, BankAnswer.EXECUTED)).isEqualTo(4);
+  }
+
   @Test
   void aPlaceIsNotLentAgainWhileItsRequestMayRun() {
     transferTakes = Duration.ofSeconds(25);
@@ -107,8 +151,7 @@ class StripePlacesTest {
             "stripe",
             new NoNews(),
             () -> Double.POSITIVE_INFINITY,
-            StripeLimits.onReads(() -> atOnce, () -> gateways, place)
-                .sharing(StripeLimits.sharedPlaces(ledger, "stripe", () -> gateways)),
+            StripeLimits.shared(ledger, "stripe", () -> gateways, place),
             () -> OptionalLong.of(loop.utcMillis()),
             loop.nanoTime());
     return new KeyedBank(loop, new Stripe(), standing, atOnce);

@@ -1,5 +1,8 @@
 package org.tallyway.gateway.bank.keyed;
 
+import java.util.function.IntSupplier;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.tallyway.gateway.bank.SharedPlaces;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -10,8 +13,8 @@ import org.tallyway.ledgerapi.PlaceLoan;
 import org.tallyway.runtime.Loop;
 
 /**
- * Borrows a place from the ledger for each transfer. If the ledger does not answer, the transfer
- * goes without: the provider may then turn it away, but one shard's outage stops no other's.
+ * Borrows a place from the ledger for each transfer. If the ledger does not answer, a few go without:
+ * the provider may then turn them away, but one shard's outage stops no other's.
  */
 public final class BorrowedPlaces implements SharedPlaces {
   private static final Duration PATIENCE = PlaceLoan.LONGEST_WAIT.plusMillis(400);
@@ -20,8 +23,14 @@ public final class BorrowedPlaces implements SharedPlaces {
   private final String bank;
   private final int places;
   private final AtomicLong loans = new AtomicLong();
+  private final IntSupplier ownShare;
+  private final AtomicInteger unlent = new AtomicInteger();
 
-  public BorrowedPlaces(LedgerApi ledger, String bank, int places) {
+  /**
+   * @param ownShare how many transfers may be out without a place
+   */
+  public BorrowedPlaces(LedgerApi ledger, String bank, int places, IntSupplier ownShare) {
+    this.ownShare = ownShare;
     this.ledger = ledger;
     this.bank = bank;
     this.places = places;
@@ -30,24 +39,40 @@ public final class BorrowedPlaces implements SharedPlaces {
   @Override
   public void take(Loop loop, Consumer<Optional<Runnable>> taken) {
     var loan = new PlaceLoan(bank, places, loans.getAndIncrement());
-    var mayGo = new CompletableFuture<Boolean>();
+    var answer = new CompletableFuture<Optional<Boolean>>();
     var asked = new CompletableFuture<Void>();
-    Loop.Timer patience = loop.schedule(PATIENCE, () -> mayGo.complete(true));
+    Loop.Timer patience = loop.schedule(PATIENCE, () -> answer.complete(Optional.empty()));
     ledger.borrowPlace(
         loan,
         lent -> {
-          mayGo.complete(lent.orElse(true));
+          answer.complete(lent);
           asked.complete(null);
         });
     // A place may be lent after the transfer has ended, or with an answer that is lost.
     Runnable free = () -> asked.thenRun(() -> ledger.giveBackPlace(loan));
     var _ =
-        mayGo.thenAccept(
-            go ->
+        answer.thenAccept(
+            lent ->
                 loop.execute(
                     () -> {
                       patience.cancel();
-                      taken.accept(Optional.of(free).filter(_ -> go));
+                      taken.accept(
+                          lent.isPresent()
+                              ? Optional.of(free).filter(_ -> lent.get())
+                              : ofOwnShare(free));
                     }));
+  }
+
+  private Optional<Runnable> ofOwnShare(Runnable giveBack) {
+    Runnable free =
+        () -> {
+          unlent.decrementAndGet();
+          giveBack.run();
+        };
+    if (unlent.incrementAndGet() <= ownShare.getAsInt()) {
+      return Optional.of(free);
+    }
+    free.run();
+    return Optional.empty();
   }
 }

@@ -1,5 +1,7 @@
 package org.tallyway.gateway.bank.keyed;
 
+import java.util.function.Function;
+import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -49,6 +51,7 @@ public final class KeyedBank implements Bank, Resends {
   public static final Attempt NOBODYS = new Attempt("TW-PROBE", 0);
 
   private static final Duration BETWEEN_CHECKS_OF_RIGHTS = Duration.ofMinutes(1);
+  private static final Duration WAIT_FOR_LOG = Duration.ofSeconds(2);
   private static final Duration WAIT_FOR_BOARD = Duration.ofMinutes(1);
 
   /** A provider that fails look-ups just as it failed a transfer is sent no other for this long. */
@@ -77,6 +80,7 @@ public final class KeyedBank implements Bank, Resends {
   private final Loop loop;
   private final Provider provider;
   private final Standing standing;
+  private final Function<String, CompletableFuture<Optional<String>>> reversed;
   private final KeyRule keys;
   private final Capacity capacity;
   private final TroubleLog troubles;
@@ -91,6 +95,25 @@ public final class KeyedBank implements Bank, Resends {
   private @Nullable Failure lastFailure;
 
   public KeyedBank(Loop loop, Provider provider, Standing standing, int requestsAtOnce) {
+    this(
+        loop,
+        provider,
+        standing,
+        requestsAtOnce,
+        _ -> CompletableFuture.completedFuture(Optional.empty()));
+  }
+
+  /**
+   * @param reversed gives for a claw-back's reference that of the payment which it takes back; and
+   *     nothing for any other, or if the log cannot say now
+   */
+  public KeyedBank(
+      Loop loop,
+      Provider provider,
+      Standing standing,
+      int requestsAtOnce,
+      Function<String, CompletableFuture<Optional<String>>> reversed) {
+    this.reversed = reversed;
     capacity = new Capacity(requestsAtOnce, 1);
     this.loop = loop;
     this.provider = provider;
@@ -311,7 +334,7 @@ public final class KeyedBank implements Bank, Resends {
         Priority.INSTANT,
         turn -> {
           if (turn && standing.lookUpsAtOnce.tryAcquire()) {
-            ask(
+            find(
                 unshared(attempt),
                 word -> {
                   standing.lookUpsAtOnce.release();
@@ -321,6 +344,39 @@ public final class KeyedBank implements Bank, Resends {
             loop.execute(() -> done.accept(BankAnswer.UNKNOWN));
           }
         });
+  }
+
+  /** The ledger does not know that an attempt is a claw-back's, so the log is asked. */
+  private void find(Attempt attempt, Consumer<Word> done) {
+    ask(
+        attempt,
+        word -> {
+          if (!(word instanceof Word.NotFound) || !provider.reversesPayments()) {
+            done.accept(word);
+            return;
+          }
+          CompletableFuture<Optional<String>> payment =
+              reversed.apply(attempt.reference()).exceptionally(_ -> Optional.empty());
+          Loop.Timer patience =
+              loop.schedule(WAIT_FOR_LOG, () -> payment.complete(Optional.empty()));
+          var _ =
+              payment.thenAcceptAsync(
+                  reverses -> {
+                    patience.cancel();
+                    reverses.ifPresentOrElse(
+                        its -> askAboutReversal(attempt, its, done), () -> done.accept(word));
+                  },
+                  loop);
+        });
+  }
+
+  private void askAboutReversal(Attempt attempt, String reverses, Consumer<Word> done) {
+    request(
+        standing.requests::take,
+        attempt,
+        Priority.INSTANT,
+        told -> provider.lookUpReversal(attempt, reverses, told),
+        done);
   }
 
   private void ask(Attempt attempt, Consumer<Word> done) {

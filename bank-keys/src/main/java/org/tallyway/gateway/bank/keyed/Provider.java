@@ -163,6 +163,14 @@ public interface Provider {
   /** Looks a payment up by its reference. What another attempt did there is {@code Unknown}. */
   void lookUp(Attempt attempt, Consumer<Word> done);
 
+  /**
+   * Looks a claw-back up at the payment that it reverses. It is asked if the provider {@link
+   * #reversesPayments}, and has no transfer under the claw-back's own reference.
+   */
+  default void lookUpReversal(Attempt attempt, String reverses, Consumer<Word> done) {
+    lookUp(attempt, done);
+  }
+
   /** Lists returns from a cursor, which is empty at first. It calls one of the two. */
   void returns(String cursor, Consumer<Returns> done, Consumer<Word> failed);
 

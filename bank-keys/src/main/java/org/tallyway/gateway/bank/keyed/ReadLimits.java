@@ -1,5 +1,6 @@
 package org.tallyway.gateway.bank.keyed;
 
+import org.tallyway.gateway.bank.SharedPlaces;
 import java.time.Duration;
 import java.util.function.IntSupplier;
 
@@ -36,9 +37,14 @@ public record ReadLimits(
         () -> Integer.MAX_VALUE);
   }
 
-  /** The same, where each transfer needs one of these places too. */
-  public ReadLimits sharing(SharedPlaces places) {
-    return new ReadLimits(lists, checks, lookUpsAtOnce, transfersAtOnce, places);
+  /** The same with so many transfers at once, each of which needs one of these places too. */
+  public ReadLimits sharing(IntSupplier transfers, SharedPlaces places) {
+    return new ReadLimits(lists, checks, lookUpsAtOnce, transfers, places);
+  }
+
+  /** The same with no more transfers at once than these, on all loops together. */
+  public ReadLimits atMost(int transfers) {
+    return sharing(() -> Math.min(transfers, transfersAtOnce.getAsInt()), shared);
   }
 
   void transferred() {

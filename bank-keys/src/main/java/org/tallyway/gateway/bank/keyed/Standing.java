@@ -1,5 +1,6 @@
 package org.tallyway.gateway.bank.keyed;
 
+import org.tallyway.gateway.bank.Places;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;

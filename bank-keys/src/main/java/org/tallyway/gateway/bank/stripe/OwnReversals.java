@@ -1,5 +1,10 @@
 package org.tallyway.gateway.bank.stripe;
 
+import org.tallyway.gateway.bank.keyed.Word;
+import com.stripe.service.V1Services;
+import com.stripe.param.TransferReversalListParams;
+import com.stripe.model.StripeCollection;
+import com.stripe.exception.StripeException;
 import com.stripe.model.Transfer;
 import com.stripe.model.TransferReversal;
 import com.stripe.param.TransferReversalCreateParams;
@@ -10,6 +15,7 @@ import org.tallyway.gateway.bank.keyed.Provider;
 /** Tells the reversals that were claw-backs from those that are returns, by their metadata. */
 final class OwnReversals {
   private static final String CLAWBACK = "clawback";
+  private static final long IN_PAGE = 100;
 
   private OwnReversals() {}
 
@@ -33,6 +39,21 @@ final class OwnReversals {
 
   static boolean shows(Transfer transfer, Attempt attempt) {
     return shownBy(transfer).stream().anyMatch(each -> keyOf(each).equals(Provider.keyOf(attempt)));
+  }
+
+  /** Looks among more of them than the transfer shows. Makes one request, and blocks. */
+  static Word seek(V1Services stripe, Transfer transfer, Attempt attempt) throws StripeException {
+    StripeCollection<TransferReversal> newest =
+        stripe
+            .transfers()
+            .reversals()
+            .list(transfer.getId(), TransferReversalListParams.builder().setLimit(IN_PAGE).build());
+    if (newest.getData().stream().anyMatch(each -> keyOf(each).equals(Provider.keyOf(attempt)))) {
+      return new Word.Executed();
+    }
+    return newest.getHasMore()
+        ? new Word.Unknown("has too many reversals of one transfer to show " + attempt.reference())
+        : new Word.NotFound();
   }
 
   static long minorAmong(List<TransferReversal> reversals) {

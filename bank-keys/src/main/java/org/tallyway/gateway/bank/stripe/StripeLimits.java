@@ -5,7 +5,7 @@ import java.util.function.IntSupplier;
 import org.tallyway.gateway.bank.keyed.BorrowedPlaces;
 import org.tallyway.gateway.bank.keyed.Polls;
 import org.tallyway.gateway.bank.keyed.ReadLimits;
-import org.tallyway.gateway.bank.keyed.SharedPlaces;
+import org.tallyway.gateway.bank.SharedPlaces;
 import org.tallyway.ledgerapi.LedgerApi;
 
 /**
@@ -21,18 +21,36 @@ public final class StripeLimits {
 
   private static final int TRANSFERS_FOR_EACH_LOOK_UP = 3;
 
+  /** A lane's work spreads over so many gateways, which must be able to use all places. */
+  private static final int GATEWAYS_OF_A_LANE = 7;
+
   private StripeLimits() {}
 
+  /** The most that one gateway may have out, if others leave it the places. */
   public static int transfersAtOnce(int gateways) {
-    return Math.max(1, TRANSFERS_AT_ONCE / gateways);
+    return areLent(gateways)
+        ? Math.ceilDiv(TRANSFERS_AT_ONCE, GATEWAYS_OF_A_LANE)
+        : equalShare(gateways);
   }
 
-  /** With more gateways than places, shares of one add up to too many, so the ledger lends them. */
-  public static SharedPlaces sharedPlaces(LedgerApi ledger, String bank, IntSupplier gateways) {
-    var borrowed = new BorrowedPlaces(ledger, bank, TRANSFERS_AT_ONCE);
-    return (loop, taken) ->
-        (gateways.getAsInt() > TRANSFERS_AT_ONCE ? borrowed : SharedPlaces.NOT_NEEDED)
-            .take(loop, taken);
+  /** Of many gateways only a few have work, so the ledger lends them the places. */
+  public static ReadLimits shared(LedgerApi ledger, String bank, IntSupplier gateways, int place) {
+    IntSupplier share = () -> equalShare(gateways.getAsInt());
+    var borrowed = new BorrowedPlaces(ledger, bank, TRANSFERS_AT_ONCE, share);
+    return onReads(share, gateways, place)
+        .sharing(
+            () -> transfersAtOnce(gateways.getAsInt()),
+            (loop, taken) ->
+                (areLent(gateways.getAsInt()) ? borrowed : SharedPlaces.NOT_NEEDED)
+                    .take(loop, taken));
+  }
+
+  private static boolean areLent(int gateways) {
+    return gateways > GATEWAYS_OF_A_LANE;
+  }
+
+  private static int equalShare(int gateways) {
+    return Math.max(1, TRANSFERS_AT_ONCE / gateways);
   }
 
   /**

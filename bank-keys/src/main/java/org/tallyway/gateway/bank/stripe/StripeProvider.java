@@ -288,6 +288,37 @@ public final class StripeProvider implements Provider {
         word -> done.accept(ofQuestion(word)));
   }
 
+  @Override
+  public void lookUpReversal(Attempt attempt, String reverses, Consumer<Word> done) {
+    Consumer<Word> failed = word -> done.accept(ofQuestion(word));
+    call(
+        secretKey.get(),
+        stripe -> TransferGroup.read(stripe, reverses),
+        () -> true,
+        group -> {
+          if (group.originals().isEmpty()) {
+            done.accept(new Word.NotFound());
+            return;
+          }
+          com.stripe.model.Transfer paid = group.originals().getLast();
+          if (wordOf(paid).equals(IN_TEST_MODE)) {
+            done.accept(IN_TEST_MODE);
+          } else if (OwnReversals.shows(paid, attempt)) {
+            done.accept(new Word.Executed());
+          } else if (OwnReversals.areAllShown(paid)) {
+            done.accept(new Word.NotFound());
+          } else {
+            call(
+                secretKey.get(),
+                stripe -> OwnReversals.seek(stripe, paid, attempt),
+                () -> true,
+                done,
+                failed);
+          }
+        },
+        failed);
+  }
+
   /** A page of events takes several calls, each with the same cursor. */
   @Override
   public boolean cursorsNamePages() {

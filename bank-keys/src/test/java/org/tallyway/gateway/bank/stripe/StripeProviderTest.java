@@ -1,7 +1,12 @@
 package org.tallyway.gateway.bank.stripe;
 
+import org.tallyway.gateway.bank.keyed.Standing;
+import org.tallyway.gateway.bank.keyed.KeyedBank;
+import org.tallyway.gateway.bank.BankNews;
+import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.runtime.Loop;
+import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -359,17 +364,37 @@ class StripeProviderTest {
     assertThat(stripe.made.getFirst().reversedMinor).isEqualTo(250);
   }
 
-  /** Expected to fail: a look-up reads the claw-back's own group, which is always empty. */
-  @Test
-  void aLookUpFindsAClawBackThatWasMade() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12})
+  void aLookUpFindsAClawBackThatWasMade(int made) {
     send();
-    assertThat(clawBack(0, 250)).isEqualTo(new Word.Executed());
-    var word = new CompletableFuture<Word>();
+    for (int number = 0; number < made; number++) {
+      assertThat(clawBack(number, 10)).isEqualTo(new Word.Executed());
+    }
 
-    provider.lookUp(new Attempt("TW000000-1-0", 4), word::complete);
+    assertThat(enquireAboutClawBack(0)).isEqualTo(BankAnswer.EXECUTED);
+    assertThat(enquireAboutClawBack(made)).isEqualTo(BankAnswer.NOT_SEEN);
+  }
 
-    assertThatThrownBy(() -> assertThat(word.join()).isEqualTo(new Word.Executed()))
-        .isInstanceOf(AssertionError.class);
+  private BankAnswer enquireAboutClawBack(int number) {
+    Loop loop = http.loop();
+    var answers = new CompletableFuture<List<BankAnswer>>();
+    loop.execute(
+        () ->
+            new KeyedBank(
+                    loop,
+                    provider,
+                    new Standing(
+                        "stripe",
+                        BankNews.UNHEARD,
+                        () -> Double.POSITIVE_INFINITY,
+                        OptionalLong::empty,
+                        loop.nanoTime()),
+                    1,
+                    _ -> CompletableFuture.completedFuture(Optional.of(ATTEMPT.reference())))
+                .enquire(
+                    List.of(new Attempt("TW000000-1-" + number, 4)), false, answers::complete));
+    return answers.join().getFirst();
   }
 
   @Test

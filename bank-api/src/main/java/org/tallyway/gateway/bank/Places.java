@@ -1,4 +1,4 @@
-package org.tallyway.gateway.bank.keyed;
+package org.tallyway.gateway.bank;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -8,8 +8,8 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.Loop;
 
-/** The transfers that one gateway may have out at a provider. All its loops share them, in turn. */
-final class Places {
+/** The requests that one gateway may have out at a bank. All its loops share them, in turn. */
+public final class Places implements SharedPlaces {
   /** With the wait for a turn under the rate limit, this leaves a transfer the time to leave. */
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(1);
 
@@ -20,13 +20,13 @@ final class Places {
   private final ArrayDeque<Waiting> line = new ArrayDeque<>();
   private int inUse;
 
-  Places(IntSupplier count, SharedPlaces shared) {
+  public Places(IntSupplier count, SharedPlaces shared) {
     this.count = count;
     this.shared = shared;
   }
 
-  /** Gives the loop what frees its place, or nothing. It may do so inside the call. */
-  void take(Loop loop, Consumer<Optional<Runnable>> taken) {
+  @Override
+  public void take(Loop loop, Consumer<Optional<Runnable>> taken) {
     takeOwn(
         loop,
         own -> {

@@ -122,18 +122,22 @@ public final class Chain {
 
   /** Seals an empty window whose counts map holds one row. */
   public Witness.SealedCount sealCount(Hash tag, long count) {
-    byte[] row = new Encoder().put(tag).i64(count).toArray();
+    return sealBucket(tag, new Encoder().put(tag).i64(count).toArray());
+  }
+
+  /** The same with any rows in the tag's bucket. */
+  public Witness.SealedCount sealBucket(Hash tag, byte[] rows) {
     List<Hash> path =
         IntStream.range(0, CountsTree.DEPTH).mapToObj(CountsTree::emptySubtree).toList();
     Hash root =
         Merkle.rootFromPath(
-            CountsTree.bucketHash(row, 0, row.length),
+            CountsTree.bucketHash(rows, 0, rows.length),
             CountsTree.bucketOf(tag),
             CountsTree.BUCKETS,
             path);
     ReservedWindow window = reserve();
     assertThat(seal(cast.fill(window, 0).seal(root))).isEmpty();
-    return new Witness.SealedCount(0, window.window(), new CountProof(tag, Bytes.wrap(row), path));
+    return new Witness.SealedCount(0, window.window(), new CountProof(tag, Bytes.wrap(rows), path));
   }
 
   /** Files a demand again and again until its deadline has passed, and reports that. */

@@ -1,5 +1,7 @@
 package org.tallyway.board.rules;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.tallyway.protocol.wire.Encoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -610,6 +612,29 @@ class OneBondTest {
     }
 
     assertThat(bondsLost()).isEqualTo(4);
+  }
+
+  /**
+   * Expected to fail: no answer can hold a crowded bucket, and nothing tells the board that it is
+   * one.
+   */
+  @Test
+  void aCrowdedBucketCostsOneBond() {
+    chain.at(Level.NEWEST_OF_BOARD).pledge(0, cast.signing);
+    chain.pledgeToDeliver(cast.signing);
+    var rows = new Encoder();
+    for (int row = 1; row <= CountsTree.MAX_BUCKET_ROWS + 1; row++) {
+      rows.put(new Hash(0, 0, 0, row)).i64(1);
+    }
+    long crowded = chain.sealBucket(TAG, rows.toArray()).window();
+    miss(cast.byUnion(Demand.NthEntry.atSeal(0, Hash.ZERO, Decoder.MAX_NUMBER, crowded)));
+    assertThat(bondsLost()).isOne();
+    postBond();
+    long next = chain.sealBucket(TAG, rows.toArray()).window();
+
+    miss(cast.byUnion(new Demand.NthEntry(0, TAG, Decoder.MAX_NUMBER, next + 1)));
+
+    assertThatThrownBy(() -> assertThat(bondsLost()).isOne()).isInstanceOf(AssertionError.class);
   }
 
   /** Lets a new demand for the entry run out, and asks again meanwhile, as its filer does. */

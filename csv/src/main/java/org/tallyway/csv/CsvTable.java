@@ -1,5 +1,6 @@
 package org.tallyway.csv;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedReader;
@@ -33,6 +34,8 @@ public final class CsvTable implements AutoCloseable {
 
   /** Keeps a quotation mark that is never closed from reading the whole file into one cell. */
   private static final int MAX_ROW_CHARS = 256 << 10;
+
+  private static final Pattern AS_IN_PROSE = Pattern.compile("[,;|] |(?<=[0-9]),[0-9]{2}\\b");
 
   private final Columns columns;
   private final Layout layout;
@@ -158,7 +161,8 @@ public final class CsvTable implements AutoCloseable {
     long rows =
         String.join(separator(), cells).lines().filter(text -> isRow(text, fewestCells)).count();
     if (rows > (isAligned() || differsByLastSeparator() ? 1 : 0)
-        || cells.stream().anyMatch(this::liesBetweenDittoMarks)) {
+        || cells.stream().anyMatch(this::liesBetweenDittoMarks)
+        || IntStream.range(0, cells.size()).anyMatch(this::endsOneRowAndBeginsAnother)) {
       throw new UnusableFileException(
           "the row at line " + line + " has a quoted cell that seems to hold other rows",
           "Look for a stray quotation mark there. If the cell is as you mean it, take out its line breaks.");
@@ -172,6 +176,23 @@ public final class CsvTable implements AutoCloseable {
         && (cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0)
         && edges.stream().anyMatch(cell::startsWith)
         && edges.stream().anyMatch(cell::endsWith);
+  }
+
+  /**
+   * Whether a cell's first line has just the separators that its row has after it, and its last
+   * line those before it. Prose may too, but has a space or two decimals after each.
+   */
+  private boolean endsOneRowAndBeginsAnother(int place) {
+    String cell = cells.get(place);
+    String[] lines = cell.split("\\r\\n|\\r|\\n", -1);
+    boolean isPadded =
+        layout.format().getIgnoreSurroundingSpaces()
+            || IntStream.range(1, cells.size())
+                .anyMatch(other -> other != place && cells.get(other).startsWith(" "));
+    return lines.length > 1
+        && Layout.split(lines[0], separator()).size() == cells.size() - place
+        && Layout.split(lines[lines.length - 1], separator()).size() == place + 1
+        && (isPadded ? cell : AS_IN_PROSE.matcher(cell).replaceAll("")).contains(separator());
   }
 
   private boolean isRow(String text, int fewestCells) {

@@ -1,5 +1,6 @@
 package org.tallyway.cli.pay;
 
+import java.util.regex.Pattern;
 import static org.tallyway.cli.table.TableKind.ACCOUNT;
 import static org.tallyway.cli.table.TableKind.AMOUNT;
 import static org.tallyway.cli.table.TableKind.AMOUNT_MINOR;
@@ -55,6 +56,9 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   private static final List<String> NAMES =
       Stream.concat(Stream.of("id", "worker", ACCOUNT, "payee_name", "ref"), DETAILS.stream())
           .toList();
+
+  /** Data frames write a whole number with one zero after the point. */
+  private static final Pattern WHOLE_NUMBER = Pattern.compile("[0-9]+(\\.0)?");
 
   /** Columns that a command reads beside a decision's own. */
   interface Beside {
@@ -155,6 +159,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
   private CsvTable table;
   private boolean hasFragileIds;
   private boolean hasNamedIds;
+  private boolean hasOnlyWholeAmounts = true;
 
   /** The id of one row, as it stands in its cell. */
   record Id(long line, String text, String worker, String bank, String account) {}
@@ -180,6 +185,10 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
     hasFragileIds = hasFragileIds || FragileIds.causeFor(row.cell("id")).isPresent();
     if (isDecision(row)) {
       hasNamedIds |= !row.cell("ref").isBlank() || !row.cell("replaces").isBlank();
+      hasOnlyWholeAmounts =
+          hasOnlyWholeAmounts
+              && row.cell(AMOUNT_MINOR).isBlank()
+              && WHOLE_NUMBER.matcher(row.cell(AMOUNT).strip()).matches();
       twins.add(
           row.line(),
           row.cell("id").strip(),
@@ -225,6 +234,11 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
 
   TwinLines twins() {
     return twins;
+  }
+
+  /** Whether nothing in the cells shows that {@code amount} is in major units. */
+  boolean hasOnlyWholeAmounts() {
+    return hasOnlyWholeAmounts;
   }
 
   boolean hasFragileIds() {

@@ -1,5 +1,6 @@
 package org.tallyway.cli.pay;
 
+import org.tallyway.client.records.RecordQueries;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -273,6 +274,7 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
       } else {
         ids.require();
       }
+      new UnitCheck(row -> UnitCheck.historyIn(index(), row)).require(table);
       ids.absentRefs().ifPresent(err()::println);
       return new ResavedRows(table, logged, conflicts);
     }
@@ -280,10 +282,20 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
     /** The connection is made at the first look-up. */
     private synchronized PayoutQueries queries() {
       if (queries == null) {
-        network = new Network(() -> trustSource.apply(Duration.ZERO).orElseGet(target::trust));
-        queries = new PayoutQueries(network.http(), target.urls(Role.LOG), target.token(Token.LOG));
+        queries = new PayoutQueries(network().http(), target.urls(Role.LOG), target.token(Token.LOG));
       }
       return queries;
+    }
+
+    private synchronized RecordQueries index() {
+      return new RecordQueries(network().http(), target.urls(Role.LOG), target.token(Token.LOG));
+    }
+
+    private synchronized Network network() {
+      if (network == null) {
+        network = new Network(() -> trustSource.apply(Duration.ZERO).orElseGet(target::trust));
+      }
+      return network;
     }
 
     @Override

@@ -77,6 +77,39 @@ class WorkerListTest {
     }
   }
 
+  @Test
+  void norDoTwoWithAnyTextBesideThem() throws IOException {
+    List<String> opening = List.of("\"", "\" ", "\"-", "\"left", "\" as above");
+    List<String> closing = List.of("\"", "\" ", "12\"", " \"", "same\" ");
+    List<String> accounts = List.of("5550", "not known yet", "", "DE89370400440532013000");
+    for (int seed = 0; seed < 500; seed++) {
+      var random = new Random(seed);
+      List<String> columns = new ArrayList<>(List.of("worker", "account", "depot", "note"));
+      Collections.shuffle(columns, random);
+      String separator = List.of(",", ";", "\t", ", ").get(random.nextInt(4));
+      int first = random.nextInt(3);
+      int second = first + 1 + random.nextInt(3 - first);
+      var text = new StringBuilder(String.join(separator, columns)).append('\n');
+      for (int row = 0; row < 4; row++) {
+        String mark = (row == first ? opening : closing).get(random.nextInt(5));
+        var cells =
+            Map.of(
+                "worker",
+                "w-" + row,
+                "account",
+                accounts.get(random.nextInt(accounts.size())),
+                "depot",
+                "North Gate",
+                "note",
+                row == first || row == second ? mark : "");
+        text.append(columns.stream().map(cells::get).collect(Collectors.joining(separator)));
+        text.append(random.nextBoolean() ? "\n" : "\r\n");
+      }
+
+      assertThat(tryToRead(text.toString())).as("seed %s:%n%s", seed, text).isEmpty();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

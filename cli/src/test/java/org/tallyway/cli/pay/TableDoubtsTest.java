@@ -1,5 +1,7 @@
 package org.tallyway.cli.pay;
 
+import org.tallyway.runtime.http.Problem;
+import org.tallyway.protocol.decision.Kind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -205,6 +207,53 @@ class TableDoubtsTest {
     } catch (UnusableFileException refused) {
       return List.of();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "amount, 12550, 40, 12000, true",
+    "amount, 12550.0, 5, 40000, true",
+    "amount, 12550.00, 40, 12000, false",
+    "amount_minor, 1255000, 40, 12000, false",
+    "amount, 125, 40, 12000, false",
+    "amount, 2500, 40, 12000, false",
+    "amount, 12550, 4, 12000, false",
+    "amount, 12550, 40, 0, false",
+    "amount, 12550, 40, -1, false"
+  })
+  void wholeAmountsFarAboveWhatTheirAccountsHaveHadMayBeCents(
+      String heading, String amount, int rows, long earlierMinor, boolean refused)
+      throws IOException {
+    String text =
+        IntStream.range(0, rows)
+            .mapToObj(n -> "wk-%s,w,pay,%s,EUR,bank-0,A%1$s\n".formatted(n, amount))
+            .collect(Collectors.joining("", HEADER.replace("amount", heading) + "\n", ""));
+    var check =
+        new UnitCheck(
+            row -> {
+              if (earlierMinor < 0) {
+                throw Problem.unavailable("There is no index.");
+              }
+              return earlierMinor == 0
+                  ? List.of()
+                  : List.of(earlier(row, earlierMinor), earlier(row, 500));
+            });
+
+    try (var table = table(text)) {
+      if (refused) {
+        assertThatThrownBy(() -> check.require(table))
+            .isInstanceOf(UnusableFileException.class)
+            .hasMessageContainingAll("may count cents", "line 2", "amount_minor");
+      } else {
+        check.require(table);
+        assertThat(sent(table)).hasSize(rows);
+      }
+    }
+  }
+
+  private static Decision earlier(Decision row, long minor) {
+    return Decision.of(
+        "old", "w", Kind.PAY, minor, "EUR", row.bank(), row.account(), null, null, null);
   }
 
   private List<Decision> decisions(String text, String... options) throws IOException {

@@ -33,6 +33,17 @@ Then a cut before `payee_name` paid its row with no name and exit 0, and the rig
 Under `amount_minor`, a fraction, two decimal places or a currency refuses the file. `1250.0` passes, since data frames write whole numbers so. A row that also has an `amount` proves nothing, because its two must agree.
 There is no option to overrule this: renaming a column is as easy, and stays with the file.
 
+Cents under `amount` pay a hundred times too much, and no cell shows it (K9). These were weighed later:
+
+| Option | Result |
+| --- | --- |
+| Demand a count and a total for a large table | It breaks every script, and a total that is copied from `--check` proves nothing. Not built. |
+| Refuse any `amount` with no decimals | Bonuses are mostly whole, and so are all amounts in yen. Not built. |
+| **Compare whole amounts with what their accounts have lately had** | Chosen (`UnitCheck`). It costs up to 20 searches and 3 s, only for a table with no decimals. The way on is in the file again: two decimals, or the other heading. |
+| The same for euros under `amount_minor` | A table of tips is a hundredth of a wage too, and an engine would be stopped at random. Too little can be made up, and too much seldom comes back. Not built. |
+
+It is a guess with the safe side chosen, and the factor of 30 is reasoned, not fitted to data. It cannot help a first payday, or a deployment with no index.
+
 ### Words for nothing
 
 Reading `NULL` as empty would be a guess, and a worker can be called that. So the file is refused until a person says `--null` or `--literal`. The second is also how a table that was logged with the word is run again.
@@ -50,7 +61,7 @@ An unknown column still refuses the file, since it may be a misspelt `ref`, or s
 
 ## What remains
 
-A right table can look exactly like one with bare whole euros under `amount_minor`, or cents under `amount`. So can one that is cut just after a row, or between the two halves of a doubled quotation mark in a row's last cell. Those cuts pay no wrong amount or account.
+A right table can look exactly like one with bare whole euros under `amount_minor`, or with cents under `amount` for accounts that have no past. So can one that is cut just after a row, or between the two halves of a doubled quotation mark in a row's last cell. Those cuts pay no wrong amount or account.
 Only a total from elsewhere can tell, and a batch's approval asks for one.
 
 ## Tests

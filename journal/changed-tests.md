@@ -425,3 +425,7 @@ These expected grants beside a board that was out of reach, which is [what paid 
 | `BoardMarkTest.grantsEndOneLease…`, three of `RollbackTest` | The board makes no block and has four or five nodes, where it had none. The assertions are the same. |
 | `LoneWitnessTest.noGrantLeavesOnOneWatch…` | The last grant follows the board's return too. |
 | Two of `ResumedCopyTest` | The original pays on notes before it is cut off, and not after. The second also asserts that the copy is never resumed beside an idle original. |
+
+## Stripe's places are lent from eight gateways on
+
+`StripeLimitsTest.aFewGatewaysShareTheTransfersThatMayBeOut` demanded that the shares of up to 36 gateways add up to 36 at most, which was the bug. It now covers up to seven. For more, `StripePlacesTest` counts the transfers that are really out, before the ledger's core.

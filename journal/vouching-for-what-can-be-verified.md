@@ -48,4 +48,13 @@ It is still held whole while it is hashed, at 48 bytes a row, so millions of row
 
 ## Not done
 
+A worker's demand for a count names no seal, so in a crowded bucket it takes each later bond (`OneBondTest.aCrowdedBucketCostsOneBond`). None of these was built:
+
+| Option | Verdict |
+| --- | --- |
+| A missed demand for a count pays for all counts of its bucket | Unsound. The board cannot tell a crowd from silence, so one bond would buy false counts for that bucket's accounts for ever. |
+| Verifiers do not file that demand | Anyone else still can. |
+| The operator answers with the crowd itself | A bucket is hashed flat, so that has no bound. |
+| It answers with SHA-256's last state and block, whose padding gives the bucket's length | Small, and it looks sound: a confession that costs the bond of the first such seal, and no later one. It needs a level, a new kind of answer that every watch and both verifiers read, and a bare compression function, which the JDK does not offer. |
+
 One pinned watch can [pass a voided claim for all](bugs/one-watch-checks-for-all.md).

@@ -788,3 +788,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [found-return-never-left-the-gateway](found-return-never-left-the-gateway.md) | The return that was to go with an execution never left a real gateway |
 | [pay-naming-an-earlier-try](pay-naming-an-earlier-try.md) | A wage that was paid by hand stayed plainly owed |
 | [ledger-stood-still-as-it-saved](ledger-stood-still-as-it-saved.md) | The ledger stood still each time that it saved its state |
+| [cancelled-claw-back-stayed-in-doubt](cancelled-claw-back-stayed-in-doubt.md) | A claw-back that Stripe had made stayed in doubt |
+| [many-gateways-starved-stripe](many-gateways-starved-stripe.md) | With 19 gateways, Stripe got a fifth of its rate |
+| [one-request-at-once-was-two](one-request-at-once-was-two.md) | A gateway exceeded a low `requests_at_once` |
+| [cents-under-amount-were-paid](cents-under-amount-were-paid.md) | Cents under `amount` were paid a hundred times over |

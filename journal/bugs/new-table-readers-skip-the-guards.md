@@ -18,3 +18,7 @@ Now a line counts if it has every cell, unless prose stands in the account's pla
 **Test.** `WorkerListTest` cuts a list at every byte, and puts stray marks into 300 seeded lists. `ComparisonTest.aTableThatCouldHideADifferenceIsRefused`.
 
 **The fix's tester** got another's link all the same, with ditto marks in two rows of which the first had a remark for its account, or was short. A cell of several lines that begins and ends at a separator or a line break is now refused, whatever it holds.
+
+**A second tester** did so again, with a space, a dash or a word beside either mark. Each guard had gone by what the cells say. The new one goes by shape: a cell is refused if its first line has just the separators that its row has after it, and its last line those before it.
+An address of two lines can have that shape, so a separator does not count if a space follows it, unless the table is padded so too. The first try refused the reason `Fares 112,50, tips 8,00, tolls 3,20, bonus 1,80`, so decimal commas do not count either.
+`WorkerListTest.norDoTwoWithAnyTextBesideThem` has 500 seeded lists.

@@ -1,6 +1,5 @@
 package org.tallyway.gateway;
 
-import org.tallyway.gateway.bank.Places;
 import static org.tallyway.gateway.Declarations.IDEMPOTENCY_KEY;
 import static org.tallyway.gateway.Declarations.NEVER_RESENT;
 
@@ -35,9 +34,11 @@ import org.tallyway.gateway.bank.BankNews;
 import org.tallyway.gateway.bank.Capacity;
 import org.tallyway.gateway.bank.HttpBank;
 import org.tallyway.gateway.bank.NewsToLedger;
+import org.tallyway.gateway.bank.Places;
 import org.tallyway.gateway.bank.RecentRejections;
 import org.tallyway.gateway.bank.Refusals;
 import org.tallyway.gateway.bank.RequestPacer;
+import org.tallyway.gateway.bank.SharedPlaces;
 import org.tallyway.gateway.bank.iso.Debtor;
 import org.tallyway.gateway.bank.iso.DebtorAddress;
 import org.tallyway.gateway.bank.iso.FileBank;
@@ -50,7 +51,6 @@ import org.tallyway.gateway.bank.keyed.HttpProvider;
 import org.tallyway.gateway.bank.keyed.KeyedBank;
 import org.tallyway.gateway.bank.keyed.Provider;
 import org.tallyway.gateway.bank.keyed.ReadLimits;
-import org.tallyway.gateway.bank.SharedPlaces;
 import org.tallyway.gateway.bank.keyed.Standing;
 import org.tallyway.gateway.bank.mirror.Awaited;
 import org.tallyway.gateway.bank.mirror.MirrorProvider;
@@ -261,7 +261,7 @@ final class BankAdapters {
       }
       case "stripe" -> {
         URI url = url(bank);
-        int atOnce = requestsAtOnce(bank, StripeLimits.transfersAtOnce(gateways()));
+        int atOnce = requestsAtOnce(bank, loops * StripeLimits.transfersOnLoop(gateways(), loops));
         var keyed =
             new Keyed(
                 bank,
@@ -299,7 +299,13 @@ final class BankAdapters {
         SharedPlaces places = placesOfLoops(bank);
         yield loop ->
             new HttpBank(
-                sandboxClient(loop, terms.url()), terms, capacity, places, requestPacer, news, refusals);
+                sandboxClient(loop, terms.url()),
+                terms,
+                capacity,
+                places,
+                requestPacer,
+                news,
+                refusals);
       }
       case "http" -> {
         HttpBank.Terms terms = httpTerms(bank, rail(bank));
@@ -317,7 +323,13 @@ final class BankAdapters {
         yield loop -> {
           var opened =
               new HttpBank(
-                  HttpClient.open(loop, settings), terms, capacity, places, requestPacer, news, refusals);
+                  HttpClient.open(loop, settings),
+                  terms,
+                  capacity,
+                  places,
+                  requestPacer,
+                  news,
+                  refusals);
           idle.map(life -> life.dividedBy(2))
               .ifPresent(
                   period -> new Greeter(period, period).start(loop, () -> true, opened::probe));

@@ -4,7 +4,9 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.tallyway.runtime.Loop;
 
-/** The requests with transfers that several senders together may have out.  Any loop may take one. */
+/**
+ * The requests with transfers that several senders together may have out. Any loop may take one.
+ */
 public interface SharedPlaces {
   /** For senders whose own shares add up to no more than the bank allows. */
   SharedPlaces NOT_NEEDED = (_, taken) -> taken.accept(Optional.of(() -> {}));

@@ -92,7 +92,8 @@ class HttpBankTest {
                     List.of(
                         new Transfer(
                             new Attempt("TW-1", 1),
-                            new Decision("d", "w", Kind.PAY, 1, "EUR", "b", "A1", null, null, null))),
+                            new Decision(
+                                "d", "w", Kind.PAY, 1, "EUR", "b", "A1", null, null, null))),
                     answers::addAll);
 
     sendFromAnotherLoop.run();

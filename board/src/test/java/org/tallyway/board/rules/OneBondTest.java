@@ -1,8 +1,7 @@
 package org.tallyway.board.rules;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.tallyway.protocol.wire.Encoder;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +38,7 @@ import org.tallyway.protocol.window.WindowRecord;
 import org.tallyway.protocol.window.Windows;
 import org.tallyway.protocol.wire.Bytes;
 import org.tallyway.protocol.wire.Decoder;
+import org.tallyway.protocol.wire.Encoder;
 import org.tallyway.protocol.wire.Level;
 
 /** A false count, a voided receipt or a missing entry costs one bond, and no later one. */

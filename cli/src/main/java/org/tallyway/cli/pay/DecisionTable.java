@@ -1,6 +1,5 @@
 package org.tallyway.cli.pay;
 
-import java.util.regex.Pattern;
 import static org.tallyway.cli.table.TableKind.ACCOUNT;
 import static org.tallyway.cli.table.TableKind.AMOUNT;
 import static org.tallyway.cli.table.TableKind.AMOUNT_MINOR;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.cli.table.JudgedTable;

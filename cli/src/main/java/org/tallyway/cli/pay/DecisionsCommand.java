@@ -1,6 +1,5 @@
 package org.tallyway.cli.pay;
 
-import org.tallyway.client.records.RecordQueries;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -23,6 +22,7 @@ import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.engine.TallywayClient;
 import org.tallyway.client.log.DecisionResult;
 import org.tallyway.client.payout.PayoutQueries;
+import org.tallyway.client.records.RecordQueries;
 import org.tallyway.protocol.decision.AccountForm;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.config.Role;
@@ -282,7 +282,8 @@ abstract class DecisionsCommand<R> extends StreamingCommand {
     /** The connection is made at the first look-up. */
     private synchronized PayoutQueries queries() {
       if (queries == null) {
-        queries = new PayoutQueries(network().http(), target.urls(Role.LOG), target.token(Token.LOG));
+        queries =
+            new PayoutQueries(network().http(), target.urls(Role.LOG), target.token(Token.LOG));
       }
       return queries;
     }

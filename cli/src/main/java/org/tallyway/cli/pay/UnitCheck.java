@@ -85,7 +85,9 @@ record UnitCheck(Function<Decision, List<Decision>> history) {
             .toList();
     table.rewind();
     int size = Math.min(payments.size(), ACCOUNTS_ASKED);
-    return IntStream.range(0, size).mapToObj(i -> payments.get(i * payments.size() / size)).toList();
+    return IntStream.range(0, size)
+        .mapToObj(i -> payments.get(i * payments.size() / size))
+        .toList();
   }
 
   private CompletableFuture<Optional<Compared>> compare(Row.Send<Decision> row) {

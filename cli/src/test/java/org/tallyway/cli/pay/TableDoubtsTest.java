@@ -1,7 +1,5 @@
 package org.tallyway.cli.pay;
 
-import org.tallyway.runtime.http.Problem;
-import org.tallyway.protocol.decision.Kind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,6 +24,8 @@ import org.tallyway.cli.table.TableOptions;
 import org.tallyway.csv.DecimalMark;
 import org.tallyway.csv.UnusableFileException;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
+import org.tallyway.runtime.http.Problem;
 import picocli.CommandLine;
 
 @SuppressWarnings("NullAway.Init")

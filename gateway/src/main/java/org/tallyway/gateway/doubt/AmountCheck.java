@@ -1,12 +1,12 @@
 package org.tallyway.gateway.doubt;
 
-import org.tallyway.protocol.decision.Kind;
-import org.tallyway.gateway.pay.RefSearch;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.tallyway.gateway.pay.RefSearch;
 import org.tallyway.gateway.pay.World;
 import org.tallyway.protocol.decision.Decision;
+import org.tallyway.protocol.decision.Kind;
 import org.tallyway.protocol.payment.SlotId;
 import org.tallyway.protocol.receipt.Reference;
 import org.tallyway.runtime.http.Problem;

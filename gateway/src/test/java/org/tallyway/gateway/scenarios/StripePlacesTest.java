@@ -1,7 +1,5 @@
 package org.tallyway.gateway.scenarios;
 
-import org.tallyway.gateway.bank.keyed.ReadLimits;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -16,6 +14,7 @@ import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BankAnswer;
@@ -23,6 +22,7 @@ import org.tallyway.gateway.bank.BankNews;
 import org.tallyway.gateway.bank.Transfer;
 import org.tallyway.gateway.bank.keyed.KeyedBank;
 import org.tallyway.gateway.bank.keyed.Provider;
+import org.tallyway.gateway.bank.keyed.ReadLimits;
 import org.tallyway.gateway.bank.keyed.Standing;
 import org.tallyway.gateway.bank.keyed.Word;
 import org.tallyway.gateway.bank.stripe.StripeLimits;
@@ -92,7 +92,8 @@ class StripePlacesTest {
             () -> OptionalLong.of(loop.utcMillis()),
             loop.nanoTime());
 
-    IntStream.range(0, 4).forEach(_ -> payUntilDone(new KeyedBank(loop, new Stripe(), standing, 1)));
+    IntStream.range(0, 4)
+        .forEach(_ -> payUntilDone(new KeyedBank(loop, new Stripe(), standing, 1)));
     side.clock.runFor(Duration.ofSeconds(2));
 
     assertThat(mostOut).isOne();

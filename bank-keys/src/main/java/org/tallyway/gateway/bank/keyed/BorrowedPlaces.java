@@ -1,20 +1,20 @@
 package org.tallyway.gateway.bank.keyed;
 
-import java.util.function.IntSupplier;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.tallyway.gateway.bank.SharedPlaces;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.tallyway.gateway.bank.SharedPlaces;
 import org.tallyway.ledgerapi.LedgerApi;
 import org.tallyway.ledgerapi.PlaceLoan;
 import org.tallyway.runtime.Loop;
 
 /**
- * Borrows a place from the ledger for each transfer. If the ledger does not answer, a few go without:
- * the provider may then turn them away, but one shard's outage stops no other's.
+ * Borrows a place from the ledger for each transfer. If the ledger does not answer, a few go
+ * without: the provider may then turn them away, but one shard's outage stops no other's.
  */
 public final class BorrowedPlaces implements SharedPlaces {
   private static final Duration PATIENCE = PlaceLoan.LONGEST_WAIT.plusMillis(400);

@@ -1,8 +1,8 @@
 package org.tallyway.gateway.bank.keyed;
 
-import org.tallyway.gateway.bank.SharedPlaces;
 import java.time.Duration;
 import java.util.function.IntSupplier;
+import org.tallyway.gateway.bank.SharedPlaces;
 
 /**
  * What a provider allows one gateway, beside its limit on the rate of requests.

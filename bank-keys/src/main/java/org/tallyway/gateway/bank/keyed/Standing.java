@@ -1,6 +1,5 @@
 package org.tallyway.gateway.bank.keyed;
 
-import org.tallyway.gateway.bank.Places;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -14,6 +13,7 @@ import java.util.function.Supplier;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.BackOffs;
 import org.tallyway.gateway.bank.BankNews;
+import org.tallyway.gateway.bank.Places;
 import org.tallyway.gateway.bank.Refusals;
 import org.tallyway.gateway.bank.RequestPacer;
 

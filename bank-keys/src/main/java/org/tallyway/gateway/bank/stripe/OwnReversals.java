@@ -1,16 +1,16 @@
 package org.tallyway.gateway.bank.stripe;
 
-import org.tallyway.gateway.bank.keyed.Word;
-import com.stripe.service.V1Services;
-import com.stripe.param.TransferReversalListParams;
-import com.stripe.model.StripeCollection;
 import com.stripe.exception.StripeException;
+import com.stripe.model.StripeCollection;
 import com.stripe.model.Transfer;
 import com.stripe.model.TransferReversal;
 import com.stripe.param.TransferReversalCreateParams;
+import com.stripe.param.TransferReversalListParams;
+import com.stripe.service.V1Services;
 import java.util.List;
 import org.tallyway.gateway.bank.Attempt;
 import org.tallyway.gateway.bank.keyed.Provider;
+import org.tallyway.gateway.bank.keyed.Word;
 
 /** Tells the reversals that were claw-backs from those that are returns, by their metadata. */
 final class OwnReversals {

@@ -2,10 +2,10 @@ package org.tallyway.gateway.bank.stripe;
 
 import java.time.Duration;
 import java.util.function.IntSupplier;
+import org.tallyway.gateway.bank.SharedPlaces;
 import org.tallyway.gateway.bank.keyed.BorrowedPlaces;
 import org.tallyway.gateway.bank.keyed.Polls;
 import org.tallyway.gateway.bank.keyed.ReadLimits;
-import org.tallyway.gateway.bank.SharedPlaces;
 import org.tallyway.ledgerapi.LedgerApi;
 
 /**
@@ -24,13 +24,19 @@ public final class StripeLimits {
   /** A lane's work spreads over so many gateways, which must be able to use all places. */
   private static final int GATEWAYS_OF_A_LANE = 7;
 
+  private static final int MOST_BORROWED = Math.ceilDiv(TRANSFERS_AT_ONCE, GATEWAYS_OF_A_LANE);
+
   private StripeLimits() {}
 
   /** The most that one gateway may have out, if others leave it the places. */
   public static int transfersAtOnce(int gateways) {
-    return areLent(gateways)
-        ? Math.ceilDiv(TRANSFERS_AT_ONCE, GATEWAYS_OF_A_LANE)
-        : equalShare(gateways);
+    return areLent(gateways) ? MOST_BORROWED : equalShare(gateways);
+  }
+
+  /** A lane's work may all come to one of a gateway's loops, which a small share would starve. */
+  public static int transfersOnLoop(int gateways, int loops) {
+    int all = transfersAtOnce(gateways);
+    return Math.max(all / loops, Math.min(all, MOST_BORROWED));
   }
 
   /** Of many gateways only a few have work, so the ledger lends them the places. */

@@ -16,6 +16,14 @@ class StripeLimitsTest {
     assertThat(7 * StripeLimits.transfersAtOnce(19)).isGreaterThan(25);
   }
 
+  @Test
+  void soTheyCanThoughTheirWorkComesToOneLoopOfEach() {
+    for (int gateways : new int[] {5, 7, 8, 19, 300}) {
+      assertThat(Math.min(gateways, 7) * StripeLimits.transfersOnLoop(gateways, 8))
+          .isGreaterThan(25);
+    }
+  }
+
   private static void assertWithinTheLimit(int gateways) {
     assertThat(gateways * StripeLimits.transfersAtOnce(gateways)).isBetween(1, 36);
   }

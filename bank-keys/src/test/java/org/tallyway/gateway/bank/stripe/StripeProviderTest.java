@@ -1,11 +1,5 @@
 package org.tallyway.gateway.bank.stripe;
 
-import org.tallyway.gateway.bank.keyed.Standing;
-import org.tallyway.gateway.bank.keyed.KeyedBank;
-import org.tallyway.gateway.bank.BankNews;
-import org.tallyway.gateway.bank.BankAnswer;
-import org.tallyway.runtime.Loop;
-import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -13,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -24,13 +19,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.gateway.bank.Attempt;
+import org.tallyway.gateway.bank.BankAnswer;
+import org.tallyway.gateway.bank.BankNews;
 import org.tallyway.gateway.bank.Fault;
 import org.tallyway.gateway.bank.Transfer;
+import org.tallyway.gateway.bank.keyed.KeyedBank;
 import org.tallyway.gateway.bank.keyed.Provider;
+import org.tallyway.gateway.bank.keyed.Standing;
 import org.tallyway.gateway.bank.keyed.Word;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.decision.Kind;
 import org.tallyway.runtime.EventLoops;
+import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.http.HttpClient;
 
 class StripeProviderTest {

@@ -153,6 +153,9 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [a-busy-leader-stays](a-busy-leader-stays.md) | One fault makes one change of leader. |
 | [a-starved-leader](a-starved-leader.md) | What tells a sick machine from an overloaded lane. |
 | [a-takeover-traced](a-takeover-traced.md) | Where the seconds go after a frozen leader and a cut site. |
+| [a-new-leaders-first-second](a-new-leaders-first-second.md) | Why repeats were slow after a takeover, and what a successor inherits. |
+| [above-capacity](above-capacity.md) | Telling overload from a fault's backlog, and refusing only the first. |
+| [seals-before-payouts](seals-before-payouts.md) | The leader logs only what it can seal in seconds. |
 | [a-warm-successor](a-warm-successor.md) | A follower practises on a real lane of its own. |
 | [asking-the-ledger-after-a-short-round](asking-the-ledger-after-a-short-round.md) | Four replicas of five ask the ledger whether their disks lack a payment. |
 | [one-replica-absent](one-replica-absent.md) | A lane of five goes on after a power cut though one replica stays down. |

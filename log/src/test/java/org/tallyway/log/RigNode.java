@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.tallyway.archive.Archive;
@@ -79,6 +80,9 @@ final class RigNode {
 
   /** How long each read for the feed, a list or a caller's look-up takes. */
   Duration queryTime = Duration.ZERO;
+
+  /** How long it takes to learn from its quorum that it is current. */
+  Duration quorumTime = Duration.ZERO;
 
   long reads;
   private long readersFreeAt;
@@ -204,11 +208,18 @@ final class RigNode {
                 command -> rig.commands.apply(command));
         return Tampering.<Replica<R>, List<byte[]>>with(
             Replica.class,
-            replica,
+            Tampering.<Replica<R>, CompletableFuture<Boolean>>after(
+                Replica.class, replica, "awaitCurrent", RigNode.this::afterQuorumTime),
             "submitInOrder",
             all -> all.stream().map(rig.commands).toList());
       }
     };
+  }
+
+  private CompletableFuture<Boolean> afterQuorumTime(CompletableFuture<Boolean> current) {
+    return quorumTime.isZero()
+        ? current
+        : current.thenApplyAsync(same -> same, task -> loop.schedule(quorumTime, task));
   }
 
   /** RocksDB refuses every write once a compaction has met damage. */

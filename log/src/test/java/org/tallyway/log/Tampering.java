@@ -15,18 +15,35 @@ final class Tampering {
   }
 
   /** Shows each call's arguments to a step that comes first. */
-  @SuppressWarnings("unchecked")
   static <T> T before(Class<? super T> type, T target, String method, Consumer<Object[]> step) {
+    return around(type, target, method, step, UnaryOperator.identity());
+  }
+
+  /** Changes what each call returns. */
+  @SuppressWarnings("unchecked")
+  static <T, R> T after(Class<? super T> type, T target, String method, UnaryOperator<R> change) {
+    return around(type, target, method, _ -> {}, result -> change.apply((R) result));
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T> T around(
+      Class<? super T> type,
+      T target,
+      String method,
+      Consumer<Object[]> step,
+      UnaryOperator<Object> change) {
     return (T)
         Proxy.newProxyInstance(
             type.getClassLoader(),
             new Class<?>[] {type},
             (_, called, arguments) -> {
-              if (called.getName().equals(method)) {
+              boolean chosen = called.getName().equals(method);
+              if (chosen) {
                 step.accept(arguments);
               }
               try {
-                return called.invoke(target, arguments);
+                Object result = called.invoke(target, arguments);
+                return chosen ? change.apply(result) : result;
               } catch (InvocationTargetException thrown) {
                 throw thrown.getCause();
               }

@@ -35,7 +35,6 @@ final class Delivery<T, R> {
 
   private static final long GATHERING_NANOS = Duration.ofMillis(25).toNanos();
   private static final String OVERLOADED = "overloaded";
-  private static final String FULL = "Its lane's queue in this client is full. Send it again.";
   private static final String BEHIND =
       "An earlier item of its list that it is linked to has no final answer. Send both again.";
 
@@ -152,7 +151,7 @@ final class Delivery<T, R> {
         new LinkedHashSet<>(0),
         (route, lot) -> {
           if (outbox.isFull(route, priority)) {
-            loop.execute(() -> giveUp(lot, FULL));
+            loop.execute(() -> giveUp(lot, Outcome.NotSent.OVERLOADED));
           } else {
             enqueue(route, lot);
           }
@@ -169,7 +168,13 @@ final class Delivery<T, R> {
   }
 
   private void send(List<Item<T, R>> items) {
-    dispatch(items, new LinkedHashSet<>(0), this::enqueue);
+    dispatch(
+        items,
+        new LinkedHashSet<>(0),
+        (route, lot) -> {
+          enqueue(route, lot);
+          outbox.queueOf(route, priority).cameBack(lot.size());
+        });
   }
 
   /**

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import org.tallyway.client.payout.Priority;
 import org.tallyway.runtime.Loop;
 
@@ -15,7 +16,7 @@ final class Outbox {
   private final Map<Key, RouteQueue> queues = new HashMap<>();
   private final List<RouteQueue> ofLanes = new ArrayList<>();
   private int mostGathered = Integer.MAX_VALUE;
-  private int mostWaitingCashOuts = Integer.MAX_VALUE;
+  private OptionalInt mostWaitingCashOuts = OptionalInt.empty();
   private long lastPlace;
 
   Outbox(Loop loop) {
@@ -35,14 +36,18 @@ final class Outbox {
   }
 
   void limitWaitingCashOuts(int most) {
-    mostWaitingCashOuts = most;
+    mostWaitingCashOuts = OptionalInt.of(most);
   }
 
   /** Whether a new call would find its queue full. Repeats always have room. */
   boolean isFull(Route route, Priority priority) {
-    return priority == Priority.INSTANT
-        && route.isLane()
-        && queueOf(route, priority).items() >= mostWaitingCashOuts;
+    if (priority != Priority.INSTANT || !route.isLane()) {
+      return false;
+    }
+    RouteQueue queue = queueOf(route, priority);
+    return mostWaitingCashOuts.isPresent()
+        ? queue.items() >= mostWaitingCashOuts.getAsInt()
+        : queue.refusesAsOverloaded();
   }
 
   /** The place in line of a new call, which its repeats keep. */

@@ -13,8 +13,16 @@ public sealed interface Outcome<R> {
    */
   record Answered<R>(R result) implements Outcome<R> {}
 
-  /** No server took the item, so nothing was done. */
-  record NotSent<R>(String detail) implements Outcome<R> {}
+  /** No server took the item, so this call did nothing. An earlier call for it may have. */
+  record NotSent<R>(String detail) implements Outcome<R> {
+    static final String OVERLOADED =
+        "Its lane is overloaded, and its queue in this client is full. Send it again later.";
+
+    /** Whether it was refused at once, since its lane's queue was full. */
+    public boolean isOverloaded() {
+      return detail.equals(OVERLOADED);
+    }
+  }
 
   /** An attempt may have taken effect, and no later one settled the matter. */
   record Unknown<R>(String detail) implements Outcome<R> {}

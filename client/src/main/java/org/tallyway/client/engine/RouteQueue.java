@@ -56,6 +56,7 @@ final class RouteQueue {
       new PriorityQueue<>(
           Comparator.<Part<?, ?>>comparingLong(part -> part.delivery().place())
               .thenComparingLong(Part::serial));
+  private final Overload overload = new Overload();
   private int items;
   private long serial;
   private long firstExpiry;
@@ -83,6 +84,16 @@ final class RouteQueue {
     return items;
   }
 
+  /** See {@link Overload}. */
+  boolean refusesAsOverloaded() {
+    return !parts.isEmpty() && overload.refuses(items);
+  }
+
+  /** These items have been out, and have been added again. */
+  void cameBack(int count) {
+    overload.cameBack(count);
+  }
+
   long pushedBackNanos() {
     return pushedBack && !parts.isEmpty()
         ? loop.nanoTime() - parts.element().delivery().beganAt()
@@ -92,6 +103,7 @@ final class RouteQueue {
   <T, R> void add(Delivery<T, R> delivery, List<Delivery.Item<T, R>> more, long expiresAt) {
     if (parts.isEmpty()) {
       lastEmptyAt = loop.nanoTime();
+      overload.begin(lastEmptyAt);
     }
     if (parts.isEmpty() || expiresAt - firstExpiry < 0) {
       firstExpiry = expiresAt;
@@ -188,6 +200,7 @@ final class RouteQueue {
         part.giveUp("");
       } else {
         room -= part.items().size();
+        overload.left(part.items().size());
         board(part, byCompany, attempts);
       }
     } while (!parts.isEmpty() && parts.element().items().size() <= room);
@@ -220,6 +233,7 @@ final class RouteQueue {
     reviewing = false;
     wake();
     long now = loop.nanoTime();
+    overload.review(items, now);
     if (parts.isEmpty() || now - firstExpiry <= 0) {
       return;
     }

@@ -138,7 +138,14 @@ final class Server {
 
   void askHowItStands(Consumer<ReplicaStanding> done) {
     probes.send(
-        healthRequest(IDLE_PROBE_TIMEOUT), health -> done.accept(ReplicaStanding.of(health)));
+        healthRequest(IDLE_PROBE_TIMEOUT),
+        health -> {
+          // Only now, since a dial to a machine that is off would hold up the next for seconds.
+          if (health instanceof HttpResult.Answered) {
+            requests.prepare(url);
+          }
+          done.accept(ReplicaStanding.of(health));
+        });
   }
 
   Loop loop() {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -68,7 +69,7 @@ public final class TallywayClient implements AutoCloseable {
   private @Nullable HttpClient queries;
   private volatile boolean closed;
   private volatile boolean wantsReceipts = true;
-  private volatile int mostWaitingCashOuts = Integer.MAX_VALUE;
+  private volatile OptionalInt mostWaitingCashOuts = OptionalInt.empty();
   private volatile Endpoints endpoints;
 
   public TallywayClient(Endpoints endpoints) {
@@ -98,7 +99,7 @@ public final class TallywayClient implements AutoCloseable {
     endpoints = before.under(amended);
     if (!endpoints.log().equals(before.log()) || !endpoints.gateways().equals(before.gateways())) {
       senders = senders.stream().map(old -> Sender.open(old.loop(), endpoints)).toList();
-      shareLimit();
+      mostWaitingCashOuts.ifPresent(this::shareLimit);
     }
   }
 
@@ -107,25 +108,23 @@ public final class TallywayClient implements AutoCloseable {
    * at once as {@link Outcome.NotSent}, so under lasting overload the others wait only as long as
    * the lane takes for this many.
    *
-   * <p>There is no such bound by default, because it also refuses part of a fault's backlog, which
-   * would have been paid seconds later. Set it if a worker would rather be told to try again than
-   * wait. See journal/one-queue-at-the-engine.md.
+   * <p>By default a queue is bounded only once it has grown for 10 s, and then to 3 s of the lane's
+   * work. This replaces that. A fixed bound also refuses part of a fault's backlog, which would
+   * have been paid seconds later. Set it if a worker would rather be told to try again than wait.
+   * See journal/above-capacity.md.
    */
   public void limitWaitingCashOuts(int most) {
     if (most < 1) {
       throw new IllegalArgumentException("the limit must be at least 1");
     }
-    mostWaitingCashOuts = most;
-    shareLimit();
+    mostWaitingCashOuts = OptionalInt.of(most);
+    shareLimit(most);
   }
 
-  private void shareLimit() {
+  private void shareLimit(int most) {
     List<Sender> all = senders;
     for (Sender sender : all) {
-      sender
-          .loop()
-          .execute(
-              () -> sender.limitWaitingCashOuts(Math.ceilDiv(mostWaitingCashOuts, all.size())));
+      sender.loop().execute(() -> sender.limitWaitingCashOuts(Math.ceilDiv(most, all.size())));
     }
   }
 

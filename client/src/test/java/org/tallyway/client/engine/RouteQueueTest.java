@@ -52,6 +52,7 @@ class RouteQueueTest {
   private final List<Arrived> arrived = new ArrayList<>();
   private final List<Boolean> fromBacklog = new ArrayList<>();
   private final Set<Runnable> awaitingRoom = new HashSet<>();
+  private final Set<String> prepared = new HashSet<>();
   private final Sender sender;
   private String leader = "a";
 
@@ -115,6 +116,7 @@ class RouteQueueTest {
     cashOut("second", LONG);
     runFor(40_000);
     assertThat(arrived).isEmpty();
+    assertThat(prepared).containsExactlyInAnyOrder("a", "b");
 
     leader = "a";
     runFor(100);
@@ -159,6 +161,52 @@ class RouteQueueTest {
     assertThat(arrived)
         .map(Arrived::ids)
         .containsExactlyInAnyOrder(List.of("repeated", "first", "second"), List.of("row"));
+  }
+
+  @Test
+  void aQueueThatKeepsGrowingRefusesItsExcessAndHoldsThreeSecondsOfWork() {
+    assertThat(refusedWhileOffered(14, 10, 10)).isZero();
+    assertThat(refusedWhileOffered(14, 10, 5)).isPositive();
+    assertThat(sender.pushedBackNanos()).isLessThan(Duration.ofSeconds(5).toNanos());
+    refusedWhileOffered(14, 10, 10);
+
+    assertThat(refusedWhileOffered(14, 10, 10)).isBetween(390L, 410L);
+    assertThat(Duration.ofNanos(sender.pushedBackNanos()))
+        .isBetween(Duration.ofMillis(2500), Duration.ofMillis(3500));
+    refusedWhileOffered(5, 10, 1);
+    assertThat(refusedWhileOffered(5, 10, 10)).isZero();
+    assertThat(refusedWhileOffered(14, 10, 10)).isZero();
+  }
+
+  @Test
+  void anOutageAndAColdLeaderAndTheirLongBacklogRefuseNothing() {
+    assertThat(refusedWhileOffered(9, 0, 12)).isZero();
+    assertThat(refusedWhileOffered(9, 3, 7)).isZero();
+    assertThat(refusedWhileOffered(9, 10, 60)).isZero();
+  }
+
+  @Test
+  void aBoundOfTheEnginesOwnReplacesThat() {
+    sender.limitWaitingCashOuts(Integer.MAX_VALUE);
+
+    assertThat(refusedWhileOffered(14, 10, 30)).isZero();
+  }
+
+  /** The rates are for each tenth of a second. */
+  private long refusedWhileOffered(int offered, int taken, int seconds) {
+    sender.gatherAtMost(1);
+    List<Collector<DecisionResult>> calls = new ArrayList<>();
+    for (int tenth = 0; tenth < 10 * seconds; tenth++) {
+      IntStream.range(0, offered).forEach(_ -> calls.add(cashOut("id", LONG)));
+      makeRoom(taken);
+      arrived.forEach(request -> request.answer(request.issued()));
+      arrived.clear();
+      runFor(99);
+    }
+    return calls.stream()
+        .flatMap(call -> call.all().getNow(List.of()).stream())
+        .filter(each -> each instanceof Outcome.NotSent<?> unsent && unsent.isOverloaded())
+        .count();
   }
 
   @Test
@@ -264,6 +312,11 @@ class RouteQueueTest {
         awaitingRoom.add(cleared);
       }
       return room <= 0;
+    }
+
+    @Override
+    public void prepare(URI server) {
+      prepared.add(server.getHost());
     }
 
     @Override

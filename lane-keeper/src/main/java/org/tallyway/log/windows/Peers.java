@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.board.Progress;
@@ -39,6 +40,9 @@ final class Peers {
 
     /** From its last report as a serving replica, however old. */
     long countsFrom;
+
+    /** How many seals it was last known to have worked out. */
+    long sealed;
 
     Peer(RpcPeer link) {
       this.link = link;
@@ -104,6 +108,9 @@ final class Peers {
       report.outlook().ifPresent(outlook -> outlook.certificate().verify(genesis));
       peer.report = report;
       peer.askedAtNanos = askedAtNanos;
+      if (!report.seals().isEmpty()) {
+        peer.sealed = report.seals().getLast().window() + 1;
+      }
       if (report.serving()) {
         peer.countsFrom = report.heritage().countsFrom();
       }
@@ -203,6 +210,19 @@ final class Peers {
         .flatMap(report -> report.seals().stream())
         .filter(seal -> seal.window() == window)
         .toList();
+  }
+
+  /** How many seals any two replicas have worked out, or this one if the lane has no other. */
+  long sealedTwice(long own) {
+    if (none()) {
+      return own;
+    }
+    long[] all =
+        LongStream.concat(
+                LongStream.of(0, own), peers.values().stream().mapToLong(peer -> peer.sealed))
+            .sorted()
+            .toArray();
+    return all[all.length - 2];
   }
 
   /** The shortage of a replica that the lane depends on. A silent one is no help. */

@@ -95,6 +95,7 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
   private final Pledger pledger;
   private final Impairment impairment;
   private final OldDiskCheck oldDisks;
+  private final SealRoom sealRoom;
   private volatile Loop.Timer reviews = () -> {};
   private boolean steering;
   private boolean askingAgain;
@@ -125,6 +126,7 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
     pledger = new Pledger(lane.number(), operator, loop, around.board());
     impairment = new Impairment(lane, loop, peers);
     oldDisks = new OldDiskCheck(lane, loop, this::review);
+    sealRoom = new SealRoom(loop.nanoTime());
     askedAtNanos = loop.nanoTime();
     saidReadyAtNanos = loop.nanoTime();
     windDownEndsAtNanos = loop.nanoTime();
@@ -208,6 +210,10 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
                     ? Optional.of(Obstacle.SUPERSEDED)
                     : policy.obstacle().or(this::lackOfTenure))
         .orElse(Optional.of(schedule.paused() ? Obstacle.PAUSED : Obstacle.NO_WINDOW));
+  }
+
+  public SealRoom sealRoom() {
+    return sealRoom;
   }
 
   /** The first window that may be filled now. */
@@ -301,11 +307,20 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
             && (loop.nanoTime() - windDownEndsAtNanos < 0
                 || !peers.quorumStays(!leaving, windDownEndsAtNanos - WIND_DOWN_NANOS));
     if (leading) {
+      sealRoom.review(machine.schedule().closed(), sealsWorkedOut(machine), loop.nanoTime());
       steer(machine);
+    } else {
+      sealRoom.forget();
     }
     if (relay(machine) || ((leading || windingDown) && isCensusDue())) {
       askPeers();
     }
+  }
+
+  private long sealsWorkedOut(LaneMachine machine) {
+    return Math.max(
+        peers.sealedTwice(machine.store().archive().sealedWindows()),
+        outlook().map(seen -> firstUnsealed(seen.status())).orElse(0L));
   }
 
   /** A board that has had a full stop keeps its time still until the lane can seal again. */

@@ -35,6 +35,10 @@ public final class RecentBatches {
     }
   }
 
+  public synchronized int leaves() {
+    return leaves;
+  }
+
   public synchronized Optional<LeafBatch> find(long firstSlot) {
     return Optional.ofNullable(oldestFirst.get(firstSlot));
   }

@@ -56,12 +56,19 @@ final class FileRoom {
   /** Cash-outs also have a backlog if most that came in this long had queued at their callers. */
   private static final long ARRIVALS_SPAN_NANOS = Duration.ofMillis(200).toNanos();
 
+  /** A new leader compiles its code for about 4 s, and cash-outs need all that it can do. */
+  private static final long ONE_ROUND_AFTER_TAKEOVER_NANOS = Duration.ofMillis(1500).toNanos();
+
+  private static final long DOUBLING_AFTER_TAKEOVER_NANOS = Duration.ofMillis(750).toNanos();
+  private static final int DOUBLINGS_AFTER_TAKEOVER = 6;
+
   private static final long INSTANT_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long SHORTEST_MEMORY_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final LongSupplier nanoTime;
   private final Supplier<Duration> quorumDistance;
   private volatile long lastInstantAt;
+  private volatile long tookOverAt;
   private volatile int besideInstant = FIRST;
 
   /** After a backlog it starts at one round, and doubles with each pass through the lane. */
@@ -103,6 +110,12 @@ final class FileRoom {
     cutAt = nanoTime.getAsLong();
     arrivalsSince = cutAt;
     lastInstantAt = cutAt - INSTANT_MEMORY_NANOS;
+    tookOverAt = cutAt - Duration.ofDays(1).toNanos();
+  }
+
+  /** This node has just begun to lead a lane that had many cash-outs. */
+  void noteTakeover() {
+    tookOverAt = nanoTime.getAsLong();
   }
 
   void noteCashOut() {
@@ -143,7 +156,15 @@ final class FileRoom {
 
   /** The same for new rows, which come one round at a time while cash-outs have a backlog. */
   int newRows() {
-    return Math.min(rows(), recovered);
+    return Math.min(rows(), Math.min(recovered, mostAfterTakeover()));
+  }
+
+  private int mostAfterTakeover() {
+    long since = nanoTime.getAsLong() - tookOverAt - ONE_ROUND_AFTER_TAKEOVER_NANOS;
+    long doublings = since < 0 ? 0 : 1 + since / DOUBLING_AFTER_TAKEOVER_NANOS;
+    return isBesideCashOuts() && doublings < DOUBLINGS_AFTER_TAKEOVER
+        ? 1 + Admission.ROUND * ((1 << doublings) - 1)
+        : Integer.MAX_VALUE;
   }
 
   /** These rows of a file have left the door. */

@@ -24,6 +24,7 @@ import org.tallyway.log.state.Lane;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.runtime.Loop;
 import org.tallyway.runtime.flow.Urgency;
+import org.tallyway.runtime.http.InstantWindow;
 import org.tallyway.runtime.http.ResultSink;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.metrics.SlowSteps;
@@ -61,6 +62,7 @@ public final class Front {
   private final FileRoom fileRoom;
   private final ResultCounts counted;
   private final OpenBatches singles;
+  private final InheritedWindow window;
 
   Front(PayoutWorld world, Parts parts, Lower lower, FileRoom fileRoom, Metrics metrics) {
     this.world = world;
@@ -109,6 +111,7 @@ public final class Front {
         new ResultCounts(
             metrics,
             parts.wrapper().apply(new RefDoor(lower.refs(), lower.firstReceipts(), relay)));
+    window = new InheritedWindow(lane, lower.leaders(), fileRoom);
     singles = new OpenBatches(parts.working(), counted);
   }
 
@@ -150,6 +153,11 @@ public final class Front {
     singles.take(
         new Call(loop, Call.Step.PAY, origin, urgency, wantsReceipts, deadline, decisions, sink),
         wait);
+  }
+
+  /** See {@link InheritedWindow#prepare}. */
+  public void prepare(InstantWindow servers) {
+    window.prepare(servers);
   }
 
   /** Takes whether so many cash-outs have queued at their caller. Any thread. */

@@ -106,7 +106,8 @@ final class RepeatedPayouts {
     this.open = open;
     this.refs = refs;
     this.slow = slow;
-    cashOuts = newConveyor();
+    // Each read waits for the lane's quorum and writers, so in turns a crowd would take seconds.
+    cashOuts = newConveyor().fullUpTo(MOST_PAST_THE_DOOR / MOST_TOGETHER);
     bulk = newConveyor();
   }
 

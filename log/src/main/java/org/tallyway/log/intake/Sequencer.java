@@ -83,10 +83,11 @@ final class Sequencer {
 
   /**
    * One round at a time. A round costs the same however little it carries, and so does each call
-   * that it leads to at the gateways and the ledger (journal/rounds.md).
+   * that it leads to at the gateways and the ledger (journal/rounds.md). A backlog goes in short
+   * rounds all the same, or its oldest would leave for their banks only with its youngest.
    */
   private static final Batcher.Limits INSTANT_LIMITS =
-      new Batcher.Limits(1 << 20, 1, 32, 64L << 20);
+      new Batcher.Limits(96 << 10, 1, 32, 64L << 20);
 
   /** About one signed batch. */
   private static final int FULL_ROUND_BYTES = 48 << 10;
@@ -162,7 +163,7 @@ final class Sequencer {
       waiting.add(offer);
     } else if (obstacle.isPresent()) {
       offer.ended().accept(new Ending.Blocked());
-    } else if (machine.store().behind()) {
+    } else if (machine.store().behind() || sealsLag(offer)) {
       offer.ended().accept(new Ending.Failed(NoReceiptResults::overloaded));
     } else {
       times.reached(RoundTimes.Point.SCREENED, offer.priority(), loop.nanoTime() - offer.began());
@@ -176,6 +177,8 @@ final class Sequencer {
                 fit
                     ? new Ending.Failed(NoReceiptResults::overloaded)
                     : new Ending.Unfit(sorted, machine.terms()));
+      } else {
+        keeper.sealRoom().logged(offer.rows().size());
       }
     }
   }
@@ -185,8 +188,12 @@ final class Sequencer {
     long now = loop.nanoTime();
     return now - offer.began() < Admission.PATIENCE.toNanos()
         && (obstacle.isEmpty()
-            ? machine.store().lagging()
+            ? machine.store().lagging() || sealsLag(offer)
             : obstacle.get() == Obstacle.NO_WINDOW && now - offer.deadline() < 0);
+  }
+
+  private boolean sealsLag(Offer offer) {
+    return !keeper.sealRoom().admits(offer.priority() == Priority.INSTANT);
   }
 
   private void review() {
@@ -215,7 +222,7 @@ final class Sequencer {
         warned = true;
         LOG.log(
             System.Logger.Level.WARNING,
-            "New payouts wait, since this node is far behind in writing its files. Check its disk and processors.");
+            "New payouts wait, since the lane is far behind in writing its files and seals. Check its disks and processors.");
       }
     }
   }

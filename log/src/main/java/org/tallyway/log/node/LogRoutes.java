@@ -135,7 +135,7 @@ public final class LogRoutes {
   /** Lets the lead and the caller find each other. */
   private static Exchange introducing(Exchange exchange, LogCore core) {
     Replica<?> replica = core.lane().replica();
-    exchange.noteDistance(replica.quorumDistance());
+    exchange.instantWindow().ifPresent(core.payouts().front()::prepare);
     replica.noteCaller(
         Objects.requireNonNullElse(exchange.header(CallerRoundTrips.HEADER), ""),
         exchange.body().length);

@@ -34,6 +34,21 @@ class FileRoomTest {
   }
 
   @Test
+  void afterATakeoverAFileComesBackOverSecondsHoweverQuickItsRepeatsAre() {
+    int alone = room.rows();
+    room.noteTakeover();
+    roundsOfCashOuts(280, 4);
+    room.noteLeft(alone);
+    assertThat(room.newRows()).isOne();
+
+    roundsOfCashOuts(300, 4);
+    assertThat(room.newRows()).isBetween(2 * Admission.ROUND, 4 * Admission.ROUND);
+
+    roundsOfCashOuts(500, 4);
+    assertThat(room.newRows()).isEqualTo(alone);
+  }
+
+  @Test
   void pausesThatTheFileDidNotCauseTakeNoneOfItsRoom() {
     distance = Duration.ofMillis(30);
     int alone = room.rows();

@@ -13,11 +13,17 @@ import org.jspecify.annotations.Nullable;
  * follows how long they stay. Any thread may use it. See journal/pushing-back.md and
  * journal/one-door.md.
  */
-final class InFlightLimit {
+final class InFlightLimit implements InstantWindow {
   /** A lasting queue would hide that the node has warmed, or that its disks are quick again. */
   private static final long SOONEST_RELEARNING_NANOS = Duration.ofSeconds(1).toNanos();
 
   private static final long LATEST_RELEARNING_NANOS = Duration.ofSeconds(20).toNanos();
+
+  /** A new leader's first requests are repeats, whose short stays say nothing of the path. */
+  private static final long INHERITED_PATH_NANOS = Duration.ofSeconds(3).toNanos();
+
+  /** A first stay that is longer than this many queues is a start's, and not the path's. */
+  private static final int LONGEST_FIRST_PATH_IN_QUEUES = 3;
 
   /** A few requests that stay very long must not outweigh the rest. */
   private static final int LONGEST_STAY_IN_TARGETS = 4;
@@ -63,6 +69,11 @@ final class InFlightLimit {
   /** The part of a stay that no limit can shorten, such as slow disks or a distant quorum. */
   private long unavoidableNanos;
 
+  private long pathStandsUntil;
+
+  /** Whether any request has left. The first has waited for no other. */
+  private volatile boolean anyLeft;
+
   /** When requests last seemed not to wait for each other. */
   private long unqueuedAt;
 
@@ -78,6 +89,7 @@ final class InFlightLimit {
     targetNanos = queueNanos;
     reviewedAt = now;
     unqueuedAt = now;
+    pathStandsUntil = now;
   }
 
   /** The most is about 20,000 payouts, which is what a lane's door holds. */
@@ -89,12 +101,27 @@ final class InFlightLimit {
     return new InFlightLimit(1 << 20, 4 << 20, 8 << 20, BULK_QUEUE, now);
   }
 
-  /** Takes the round trip to the node's quorum. */
-  void noteDistance(Duration roundTrip) {
+  @Override
+  public void noteDistance(Duration roundTrip) {
     long nanos = NEAR_QUEUE.toNanos() + ROUND_TRIPS_IN_QUEUE * roundTrip.toNanos();
     if (nanos != queueNanos) {
       aimAt(nanos);
     }
+  }
+
+  @Override
+  public synchronized Size size() {
+    return new Size(limitBytes, Duration.ofNanos(unavoidableNanos));
+  }
+
+  @Override
+  public synchronized void inherit(Size size, long now) {
+    limitBytes = Math.clamp(size.bytes(), limitBytes, mostBytes);
+    changedAt = now;
+    reviewedAt = now;
+    unavoidableNanos = size.path().toNanos();
+    pathStandsUntil = now + INHERITED_PATH_NANOS;
+    aimAt(queueNanos);
   }
 
   private synchronized void aimAt(long nanos) {
@@ -133,7 +160,7 @@ final class InFlightLimit {
     passedBytes.add(bytes);
     passedByteMicros.add(
         bytes * (Math.min(now - enteredAt, LONGEST_STAY_IN_TARGETS * targetNanos) / 1000));
-    if (limitBytes == leastBytes && enteredAt - changedAt > 0) {
+    if ((limitBytes == leastBytes && enteredAt - changedAt > 0) || showsPath(now - enteredAt)) {
       unqueued.increment();
       unqueuedNanos.add(now - enteredAt);
     }
@@ -144,6 +171,14 @@ final class InFlightLimit {
     if (isReviewDue(now)) {
       review(now);
     }
+  }
+
+  private boolean showsPath(long stayNanos) {
+    if (anyLeft) {
+      return false;
+    }
+    anyLeft = true;
+    return stayNanos > queueNanos && stayNanos <= LONGEST_FIRST_PATH_IN_QUEUES * queueNanos;
   }
 
   /** A change shows only in requests that entered after it. */
@@ -213,6 +248,10 @@ final class InFlightLimit {
 
   private void learnUnavoidable(long stayNanos, long now) {
     long unqueuedStay = unqueuedNanos.sumThenReset() / Math.max(1, unqueued.sumThenReset());
+    if (now - pathStandsUntil < 0) {
+      unqueuedAt = now;
+      return;
+    }
     unavoidableNanos = unqueuedStay > 0 ? unqueuedStay : Math.min(unavoidableNanos, stayNanos);
     if (stayNanos < queueNanos) {
       relearnAfterNanos = SOONEST_RELEARNING_NANOS;

@@ -58,6 +58,12 @@ final class MultiplexedConnection extends Connection {
 
   private static final int RESETS_COUNTED_FOR_SECONDS = 30;
 
+  /**
+   * Most clients send a request's head at once, and queue its body for the window. Above capacity
+   * that queue would grow without bound, and they would never be told.
+   */
+  private static final int MOST_SECONDS_BEHIND_WINDOW = 5;
+
   /** HTTP/1.1's request line and headers together. */
   private static final int MAX_HEAD_BYTES = 12 << 10;
 
@@ -236,6 +242,9 @@ final class MultiplexedConnection extends Connection {
       cut();
     }
     requests(Stream::runsOut).forEach(Stream::breakOff);
+    if (window.wasNearlyFilled(server.limits.inFlight(true))) {
+      requests(Stream::hasLongBeenUnread).forEach(stream -> stream.exchange.refuseIfBodyWaits());
+    }
     window.secondPassed();
     flush();
   }
@@ -476,6 +485,10 @@ final class MultiplexedConnection extends Connection {
         paid = byShare;
         unpaid += byShare ? -1 : 1;
       }
+    }
+
+    boolean hasLongBeenUnread() {
+      return phase() == Phase.READING && seconds() >= MOST_SECONDS_BEHIND_WINDOW;
     }
 
     void closed() {

@@ -32,6 +32,10 @@ enum Phase {
       return phase;
     }
 
+    final int seconds() {
+      return seconds;
+    }
+
     /** Counts a second, and says whether that was one too many. */
     final boolean runsOut() {
       return ++seconds > phase.limitSeconds;

@@ -15,6 +15,7 @@ final class ReceiveWindow {
   private final class Use {
     final InFlightLimit limit;
     long heldBytes;
+    long mostHeldThisSecond;
     boolean usedThisSecond;
 
     Use(InFlightLimit limit) {
@@ -48,16 +49,27 @@ final class ReceiveWindow {
   void hold(InFlightLimit limit, int moreBytes) {
     Use use = useOf(limit);
     use.heldBytes += moreBytes;
+    use.mostHeldThisSecond = Math.max(use.mostHeldThisSecond, use.heldBytes);
     use.usedThisSecond = true;
   }
 
   boolean hasNearlyFilled(InFlightLimit limit) {
     for (Use use : uses) {
       if (use.limit.equals(limit)) {
-        return use.heldBytes >= limit.shareBytes() * 3 / 4;
+        return nearlyFills(use.heldBytes, limit);
       }
     }
     return false;
+  }
+
+  /** The same, at any time in this second. */
+  boolean wasNearlyFilled(InFlightLimit limit) {
+    return uses.stream()
+        .anyMatch(use -> use.limit.equals(limit) && nearlyFills(use.mostHeldThisSecond, limit));
+  }
+
+  private static boolean nearlyFills(long bytes, InFlightLimit limit) {
+    return bytes >= limit.shareBytes() * 3 / 4;
   }
 
   private Use useOf(InFlightLimit limit) {
@@ -79,6 +91,7 @@ final class ReceiveWindow {
         uses.remove(use);
       }
       use.usedThisSecond = false;
+      use.mostHeldThisSecond = use.heldBytes;
     }
   }
 

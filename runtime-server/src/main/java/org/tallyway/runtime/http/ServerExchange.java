@@ -11,7 +11,6 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.InetAddress;
 import java.net.URLDecoder;
 import java.nio.charset.CharacterCodingException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -105,6 +104,14 @@ final class ServerExchange implements Exchange {
       }
     } catch (RuntimeException thrown) {
       write(Problem.of(thrown).response());
+    }
+  }
+
+  /** For one whose caller has long had no window. Nothing of it has been read, so nothing done. */
+  void refuseIfBodyWaits() {
+    RouteTable.Route found = route;
+    if (found != null && found.access() == Routes.Access.PAY && arriving.size() == 0) {
+      write(Problem.overloaded().response());
     }
   }
 
@@ -386,8 +393,8 @@ final class ServerExchange implements Exchange {
   }
 
   @Override
-  public void noteDistance(Duration roundTrip) {
-    serverLimits.inFlight(true).noteDistance(roundTrip);
+  public Optional<InstantWindow> instantWindow() {
+    return Optional.of(serverLimits.inFlight(true));
   }
 
   @Override

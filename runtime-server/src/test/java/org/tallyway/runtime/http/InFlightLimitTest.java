@@ -1,7 +1,6 @@
 package org.tallyway.runtime.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -21,7 +20,7 @@ class InFlightLimitTest {
 
   private record Span(double perSecond, long longestStayMs) {}
 
-  private final InFlightLimit limit = InFlightLimit.forInstant(0);
+  private InFlightLimit limit = InFlightLimit.forInstant(0);
   private final Deque<Long> queued = new ArrayDeque<>();
   private final Deque<Payout> travelling = new ArrayDeque<>();
   private long nowMs;
@@ -79,13 +78,27 @@ class InFlightLimitTest {
     assertThat(run(60_000, 30_000, 130, 2).perSecond()).isGreaterThan(20_000);
   }
 
-  /** Expected to fail: the window is told only the distance to the lane's own quorum. */
   @Test
   void aNewLeaderNearItsReplicasAndFarFromItsLedgerDoesToo() {
-    double perSecond = run(60_000, 30_000, 130, 2).perSecond();
+    assertThat(run(60_000, 30_000, 130, 2).perSecond()).isGreaterThan(20_000);
+  }
 
-    assertThatThrownBy(() -> assertThat(perSecond).isGreaterThan(20_000))
-        .isInstanceOf(AssertionError.class);
+  /** Its first requests are repeats, which do not go to the ledger. */
+  @ParameterizedTest
+  @CsvSource({"0, 130", "0, 250", "30, 200"})
+  void aSuccessorTakesAtOnceWhatItsLeaderCarried(int distanceMs, int pathMs) {
+    limit.noteDistance(Duration.ofMillis(distanceMs));
+    run(20_000, 30_000, pathMs, 20);
+    run(0, 30_000, pathMs, 1);
+    InstantWindow.Size carried = limit.size();
+
+    limit = InFlightLimit.forInstant(0);
+    limit.noteDistance(Duration.ofMillis(distanceMs));
+    limit.inherit(carried, nowMs * NANOS_IN_MILLI);
+    run(1000, 30_000, 5, 1);
+
+    assertThat(run(20_000, 30_000, pathMs, 1).perSecond()).isGreaterThan(19 * (1000 - pathMs));
+    assertThat(run(20_000, 30_000, pathMs, 6).perSecond()).isGreaterThan(19_000);
   }
 
   @ParameterizedTest

@@ -1,13 +1,22 @@
 package org.tallyway.runtime.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,17 +44,15 @@ class PushBackTest {
 
   PushBackTest() {
     var server = new HttpServer(metrics, 1000, _ -> _ -> true);
-    server
-        .routes()
-        .post(
-            "/pay",
-            Routes.Access.TOKEN,
-            call -> {
-              heldBack.add(call.wasHeldBack());
-              call.pushBack(!"bulk".equals(call.header(Request.PRIORITY_HEADER)));
-              call.forgetBody();
-              arrived.add(call);
-            });
+    Consumer<Exchange> handler =
+        call -> {
+          heldBack.add(call.wasHeldBack());
+          call.pushBack(!"bulk".equals(call.header(Request.PRIORITY_HEADER)));
+          call.forgetBody();
+          arrived.add(call);
+        };
+    server.routes().post("/pay", Routes.Access.TOKEN, handler);
+    server.routes().post("/payouts", Routes.Access.PAY, handler);
     server.listen(address, null, List.of(loops.newLoop("server")));
   }
 
@@ -188,6 +195,48 @@ class PushBackTest {
     CompletableFuture<HttpResult> later = http1.send(post(1, LONG));
     arrived.take().respond(DONE);
     assertThat(statusOf(later)).isEqualTo(200);
+  }
+
+  /** It sends each head at once, as most clients do. */
+  @Test
+  void aRequestWhoseBodyWaitsLongForTheWindowIsRefusedUnread() throws Exception {
+    var token = List.of(Map.entry("authorization", "Bearer any"));
+    try (var full = new Socket(address.host(), address.port());
+        var slow = new Socket(address.host(), address.port())) {
+      var onlySlow = new RawHttp2(slow);
+      int unhurried = onlySlow.start("POST", "/payouts", token);
+      var engine = new RawHttp2(full);
+      for (int request = 0; request < 7; request++) {
+        engine.lastData(engine.start("POST", "/payouts", token), new byte[15 << 10]);
+        arrived.take();
+        assertThat(engine.isServed()).isTrue();
+      }
+      int queued = engine.start("POST", "/payouts", token);
+
+      while (!engine.read().equals(new RawHttp2.Frame(Http2FrameTypes.HEADERS, queued))) {
+        // Other frames are no answer.
+      }
+      engine.lastData(queued, new byte[1]);
+      assertThat(engine.isServed()).isTrue();
+      assertThat(metrics.scrape()).contains("tallyway_http_responses_total{code=\"429\"} 1\n");
+      assertThat(arrived).isEmpty();
+
+      onlySlow.lastData(unhurried, new byte[1]);
+      arrived.take();
+    }
+  }
+
+  @Test
+  void aConnectionCanBeOpenedBeforeAnyRequestNeedsIt() throws IOException {
+    try (var successor = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      URI url = URI.create("http://127.0.0.1:" + successor.getLocalPort());
+
+      http2.loop().execute(() -> http2.prepare(url));
+
+      try (Socket opened = successor.accept()) {
+        assertThat(opened.getInputStream().readNBytes(3)).asString(US_ASCII).isEqualTo("PRI");
+      }
+    }
   }
 
   private List<CompletableFuture<HttpResult>> flood(

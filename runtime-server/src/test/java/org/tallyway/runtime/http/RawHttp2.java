@@ -61,6 +61,10 @@ final class RawHttp2 {
     write(Http2FrameTypes.DATA, 0, id, bytes);
   }
 
+  void lastData(int id, byte[] bytes) throws IOException {
+    write(Http2FrameTypes.DATA, END_STREAM, id, bytes);
+  }
+
   /** Gives a request up, as a client does at its time-out. */
   void reset(int id) throws IOException {
     byte[] cancel = ByteBuffer.allocate(4).putInt((int) Http2Error.CANCEL.code()).array();

@@ -1,7 +1,7 @@
 package org.tallyway.runtime.http;
 
-import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.Loop;
@@ -94,8 +94,8 @@ record AmendedExchange(Exchange inner, UnaryOperator<Response> amendment) implem
   }
 
   @Override
-  public void noteDistance(Duration roundTrip) {
-    inner.noteDistance(roundTrip);
+  public Optional<InstantWindow> instantWindow() {
+    return inner.instantWindow();
   }
 
   @Override

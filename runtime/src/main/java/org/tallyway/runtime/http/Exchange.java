@@ -1,7 +1,7 @@
 package org.tallyway.runtime.http;
 
-import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -66,8 +66,10 @@ public interface Exchange {
     return header(Request.BACKLOG_HEADER) != null;
   }
 
-  /** Says how far away this node's quorum is, since requests then rightly stay longer. */
-  default void noteDistance(Duration roundTrip) {}
+  /** Its server's, if that has one. */
+  default Optional<InstantWindow> instantWindow() {
+    return Optional.empty();
+  }
 
   /**
    * The request now waits only for others, such as a bank. An answer says the same. Its headers may

@@ -196,6 +196,9 @@ public interface HttpClient extends AutoCloseable {
     return false;
   }
 
+  /** Opens an HTTP/2 connection for instant requests, unless there is one. On the loop. */
+  default void prepare(URI server) {}
+
   /** For how long a server's flow control has kept the oldest request waiting. On the loop. */
   default long pushedBackNanos() {
     return 0;

@@ -11,6 +11,9 @@ interface Pool {
     return false;
   }
 
+  /** See {@link HttpClient#prepare}. */
+  default void prepare() {}
+
   /** See {@link HttpClient#pushedBackNanos}. */
   default long pushedBackNanos() {
     return 0;

@@ -108,6 +108,13 @@ final class PooledClient implements HttpClient {
   }
 
   @Override
+  public void prepare(URI server) {
+    if (!closed) {
+      pools.computeIfAbsent(server, this::openPool).prepare();
+    }
+  }
+
+  @Override
   public long pushedBackNanos() {
     return Stream.concat(pools.values().stream(), bulkPools.values().stream())
         .mapToLong(Pool::pushedBackNanos)

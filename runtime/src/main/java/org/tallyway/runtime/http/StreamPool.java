@@ -108,6 +108,12 @@ final class StreamPool implements Pool {
   }
 
   @Override
+  public void prepare() {
+    usable.removeIf(StreamConnection::isStale);
+    dialIf(usable.isEmpty() && !speaksOnlySerial);
+  }
+
+  @Override
   public long pushedBackNanos() {
     while (!waiting.isEmpty() && waiting.element().isFinished()) {
       waiting.remove();

@@ -55,6 +55,11 @@ final class PayoutTrip implements Progress<PayoutResult> {
     boolean unfinished =
         outcome instanceof Outcome.Answered<PayoutResult>(PayoutResult result)
             && note(payment, result);
+    if (outcome instanceof Outcome.NotSent<PayoutResult> unsent && unsent.isOverloaded()) {
+      payment.refuse("overloaded");
+      // An engine drops a new cash-out that is refused, but goes on asking about a pending one.
+      unfinished = payment.issued != null;
+    }
     if (unfinished && driver.hasPatienceFor(dueNanos)) {
       payment.step("told pending");
       pending.add(payment);

@@ -49,6 +49,11 @@ abstract class AmendingClient implements HttpClient {
   }
 
   @Override
+  public final void prepare(URI server) {
+    inner.prepare(addressOf(server));
+  }
+
+  @Override
   public final long pushedBackNanos() {
     return inner.pushedBackNanos();
   }

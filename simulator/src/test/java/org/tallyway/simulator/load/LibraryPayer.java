@@ -30,7 +30,9 @@ final class LibraryPayer implements Payer {
   }
 
   LibraryPayer bounded(int mostWaiting) {
-    sender.limitWaitingCashOuts(Math.ceilDiv(mostWaiting, Work.SCALE));
+    if (mostWaiting != Trial.USUAL_BOUND) {
+      sender.limitWaitingCashOuts(Math.ceilDiv(mostWaiting, Work.SCALE));
+    }
     return this;
   }
 

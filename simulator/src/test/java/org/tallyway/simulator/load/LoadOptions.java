@@ -22,7 +22,7 @@ public final class LoadOptions {
   Trial.Sender sender = Trial.Sender.LIBRARY;
 
   @Option(names = "--bound", description = "Have the library refuse cash-outs while so many wait.")
-  int mostWaiting = Integer.MAX_VALUE;
+  int mostWaiting = Trial.USUAL_BOUND;
 
   @Option(names = "--apart", description = "Put 30 ms between the three sites.")
   boolean apart;

@@ -136,7 +136,7 @@ public final class LoadRun {
         clock.runUntil(() -> payouts.open() == 0, LONGEST_DRAIN),
         Promise.PROGRESS,
         () -> payouts.open() + " payouts never ended");
-    var report = new Report(trial, payouts.all(), leaders, calmFrom, struckAt, clock.nanoTime());
+    var report = new Report(trial, payouts, leaders, calmFrom, struckAt, clock.nanoTime());
     report.lateSpells().forEach(spell -> journal.note("late", spell));
     journal.note("end", report);
     return report;

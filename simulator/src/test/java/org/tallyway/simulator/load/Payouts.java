@@ -48,6 +48,7 @@ final class Payouts implements Onlooker {
   private final Map<String, Times> byId = new LinkedHashMap<>();
   private int open;
   private int offers;
+  private int withdrawn;
 
   Payouts(SimulatedClock clock, Journal journal, BankKind bank) {
     this.bank = bank;
@@ -77,6 +78,7 @@ final class Payouts implements Onlooker {
     boolean refused = Objects.requireNonNull(byId.get(id)).offered == clock.nanoTime();
     if (refused) {
       byId.remove(id);
+      withdrawn++;
       open--;
     }
     return refused;
@@ -108,6 +110,10 @@ final class Payouts implements Onlooker {
     } else {
       journal.breach(Promise.PAID_ONCE, instruction.id() + " was executed twice");
     }
+  }
+
+  int withdrawn() {
+    return withdrawn;
   }
 
   /** Those that are offered and have not ended. */

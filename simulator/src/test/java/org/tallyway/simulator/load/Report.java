@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import java.time.Duration;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -37,21 +36,18 @@ public final class Report {
   private final long unloadedAt;
   private final long endedAt;
   private final long caughtUpAt;
+  private final int refused;
 
   Report(
-      Trial trial,
-      Collection<Times> payouts,
-      Leaders leaders,
-      long calmFrom,
-      long struckAt,
-      long endedAt) {
+      Trial trial, Payouts payouts, Leaders leaders, long calmFrom, long struckAt, long endedAt) {
     this.trial = trial;
     this.leaders = leaders;
     this.calmFrom = calmFrom;
     this.struckAt = struckAt;
     this.endedAt = endedAt;
     unloadedAt = struckAt + trial.loadAfter().toNanos();
-    all = List.copyOf(payouts);
+    all = List.copyOf(payouts.all());
+    refused = payouts.withdrawn();
     cashOuts = all.stream().filter(each -> each.cashOut && each.offered >= calmFrom).toList();
     long floorEnds = struckAt + trial.upset().floor.toNanos();
     caughtUpAt =
@@ -85,6 +81,11 @@ public final class Report {
   public long backlogAfter(Duration time) {
     long at = struckAt + time.toNanos();
     return all.stream().filter(each -> each.offered <= at && each.ended() > at).count();
+  }
+
+  /** The cash-outs that the library refused. They count in no other figure. */
+  public int refused() {
+    return refused;
   }
 
   public long changesOfLeader() {
@@ -239,7 +240,7 @@ public final class Report {
         Locale.ROOT,
         """
         longest stall %.2f s (%.2f before the fault); prompt again after %.1f s%s
-          changes of leader %d; overtaken by %.1f s; paid %.0f cash-outs and %.0f rows a second%s
+          changes of leader %d; overtaken by %.1f s; paid %.0f cash-outs and %.0f rows a second; refused %d%s
           for each of %d open payouts: %.1f reads (usually %.1f), %.1f calls (%.1f), %.2f first tries of %.0f us\
         """,
         seconds(longestStall()),
@@ -250,6 +251,7 @@ public final class Report {
         seconds(worstOvertaking()),
         paidPerSecond(true),
         paidPerSecond(false),
+        refused,
         waits(),
         openPayouts(),
         forOpenPayout(Report::reads),

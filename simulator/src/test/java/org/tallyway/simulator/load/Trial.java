@@ -25,6 +25,9 @@ public record Trial(
     BankKind bank,
     boolean measuredPrices) {
 
+  /** Leaves the bound to the library. */
+  static final int USUAL_BOUND = 0;
+
   public enum Sender {
     LIBRARY,
     /** A {@link PlainPayer} whose time limit is fixed, as the guide of 0.4.0 allowed. */
@@ -39,7 +42,7 @@ public record Trial(
         perSecond,
         0,
         Sender.LIBRARY,
-        Integer.MAX_VALUE,
+        USUAL_BOUND,
         upset,
         loadAfter,
         false,

@@ -1,0 +1,44 @@
+# Seals before payouts
+
+## The problem
+
+With a quarter of the cores withheld, a seal took 21.6 s of its 30, and a late seal costs the bond. The rule was to be that a seal never waits for payouts.
+
+## What a seal shares with them
+
+| Shared | Work that could be ahead of a seal |
+| --- | --- |
+| The replica's loop, and Raft's log | What the door lets in: 20,000 cash-outs and 16,384 rows of a file. The command that closes a window has no door or queue of its own. |
+| The writers of ids, book and archive | At the leader 196,608 rows, which is 20 s at a starved 10,000 a second. |
+| The same at a peer, which must agree | **No bound.** A follower syncs an entry long before it writes the rows, and the leader never asked how far it was. |
+| The window itself | Once six are unsealed, no more are reserved, and the last is filled until its margin. So the slower the lane, the larger that window, with only 15 s left for it. |
+| The peer's report | It comes from the peer's busy loop, and is given up after 0.5 s. |
+| The sealers' two threads, and the board's loop | Nothing, but they share the processors. |
+
+Every bound was in rows, and a deadline is in seconds.
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| Let the seal pass the rows | Impossible. It is a hash of them. |
+| Write the archive before the ids and the book | Not built. It spares a seal about half of the work ahead, and bounds nothing. Readers and the durable point also rely on that order. |
+| Give the sealers' threads priority | Java's priorities do nothing on Linux. |
+| Log nothing while a seal is over 2 s late | Built, and **it lost the bond in the forced test.** All that had waited came in when the seal was done, and that was 10 s of load. |
+| **The same, and after a late seal let in only 3 s of work** | Chosen. |
+
+`SealRoom` times each window from its closing until two replicas have worked out its seal. Any two can get it to the board, so one slow machine holds nobody up, even if it leads.
+A seal that took over 1.5 s shows how many rows the lane can seal in a second. The room for unsealed rows is then three times that, and doubles with each prompt seal.
+Rows wait at the door meanwhile, so callers are pushed back, and after 10 s they hear `overloaded`. A file stops sooner than cash-outs, and leaves them a quarter of the room.
+
+The room is never under 4,096 rows, since a seal can be late for other reasons, as after a restart.
+
+## The forced test
+
+In `SlowWritersTest` the replicas write 1,000 rows a second and are offered 3,000. Before, the lane missed a deadline, whether all were slow or only the followers. Now every seal comes within 15 s of its reservation, and the writers stay busy.
+
+## What is left
+
+The first late seal finds about 3 s of load ahead of it. So a lane whose replicas all become eight times too slow at once can still miss a deadline, as can one whose disks stop.
+
+**Cost.** Cash-outs wait while all replicas but one are over 2 s behind. They used to be paid until the window's margin.

@@ -53,11 +53,12 @@ public final class OpenClaims {
   private OptionalLong resumedAt = OptionalLong.empty();
 
   /** When a run was last looked through, and how soon each bank could have a claim for a sweep. */
-  private record Look(long at, Map<String, Long> nanosByBank) {
+  private record Look(long at, Map<String, Long> nanosByBank, long leastNanos) {
     boolean hasAny(DoubtQuery query, long now) {
-      return query.banks().stream()
-          .map(nanosByBank::get)
-          .anyMatch(nanos -> nanos != null && now - at >= nanos);
+      return now - at >= leastNanos
+          && query.banks().stream()
+              .map(nanosByBank::get)
+              .anyMatch(nanos -> nanos != null && now - at >= nanos);
     }
   }
 
@@ -340,13 +341,15 @@ public final class OpenClaims {
     if (last != null && !last.hasAny(query, now)) {
       return false;
     }
-    var look = new Look(now, new HashMap<>());
+    Map<String, Long> nanosByBank = new HashMap<>();
     store
         .page(run)
         .forEachHeld(
             (offset, claim) ->
-                look.nanosByBank.merge(
+                nanosByBank.merge(
                     claim.bank(), nanosUntilDue(run.slot(offset), claim, now), Math::min));
+    long least = nanosByBank.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
+    var look = new Look(now, nanosByBank, least);
     // An earmark can become an orphan at any time.
     if (store.earmarks().isEmpty()) {
       looks.put(run, look);

@@ -400,6 +400,7 @@ public final class ClaimStore {
             count.addAndGet(held.count() - excused.applyAsInt(run));
           }
         });
+    toRead.removeIf(page -> !page.mayHoldAnyFrom(moment));
     for (Page page : toRead) {
       page.forEachHeld(
           (offset, claim) -> {

@@ -1,8 +1,8 @@
 package org.tallyway.ledger.store;
 
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
@@ -39,24 +39,26 @@ final class OpenPages {
 
   /** Notes what a page holds as it is written. */
   void note(Page page, long now, Batch batch) {
-    var banks = new TreeSet<String>();
-    var grants = new ArrayList<Long>();
+    var named = new HashSet<String>();
+    var grants = new LongSummaryStatistics();
     page.forEachHeld(
         (_, claim) -> {
-          banks.add(claim.bank());
-          grants.add(claim.grantedAt() - now);
+          named.add(claim.bank());
+          grants.accept(claim.grantedAt() - now);
         });
+    List<String> banks = named.stream().sorted().toList();
+    int count = (int) grants.getCount();
     Run run = page.run();
-    if (grants.isEmpty()) {
+    if (count == 0) {
       held.remove(run);
     } else {
-      held.put(run, new Held(List.copyOf(banks), grants.size(), now + Collections.max(grants)));
+      held.put(run, new Held(banks, count, now + grants.getMax()));
     }
-    if (grants.isEmpty() && !unchecked.contains(run)) {
+    if (count == 0 && !unchecked.contains(run)) {
       batch.delete(Keys.OPEN.of(run));
     } else {
-      var out = new Encoder().u8(Wire.VERSION).bool(unchecked.contains(run)).number(grants.size());
-      batch.put(Keys.OPEN.of(run), out.list(List.copyOf(banks), Encoder::text).toArray());
+      var out = new Encoder().u8(Wire.VERSION).bool(unchecked.contains(run)).number(count);
+      batch.put(Keys.OPEN.of(run), out.list(banks, Encoder::text).toArray());
     }
   }
 

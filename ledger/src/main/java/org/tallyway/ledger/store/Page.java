@@ -1,6 +1,8 @@
 package org.tallyway.ledger.store;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.protocol.payment.Fate;
 import org.tallyway.protocol.payment.Run;
@@ -32,7 +34,12 @@ public final class Page {
   private final PageBanks banks;
   private @Nullable WholeClaim @Nullable [] whole;
   private int wholeCount;
-  private int heldCount;
+
+  /** So that a look at the held claims need not fetch each of the others from memory. */
+  private final BitSet held = new BitSet();
+
+  /** No claim that is held was granted earlier. */
+  private long heldSince;
 
   Page(Run run) {
     this(run, new byte[FATE_BYTES], new PageBanks());
@@ -93,7 +100,12 @@ public final class Page {
   }
 
   public boolean hasHeld() {
-    return heldCount > 0;
+    return !held.isEmpty();
+  }
+
+  /** False if every claim that is held was granted after this moment. */
+  boolean mayHoldAnyFrom(long moment) {
+    return hasHeld() && heldSince - moment <= 0;
   }
 
   public void forEachWhole(Visitor visitor) {
@@ -106,13 +118,8 @@ public final class Page {
   }
 
   public void forEachHeld(Visitor visitor) {
-    if (hasHeld()) {
-      forEachWhole(
-          (offset, claim) -> {
-            if (claim.isHeld()) {
-              visitor.visit(offset, claim);
-            }
-          });
+    for (int offset = held.nextSetBit(0); offset >= 0; offset = held.nextSetBit(offset + 1)) {
+      visitor.visit(offset, Objects.requireNonNull(whole(offset)));
     }
   }
 
@@ -121,7 +128,8 @@ public final class Page {
     var copy = new Page(run, fates.clone(), banks.copy());
     copy.whole = whole == null ? null : whole.clone();
     copy.wholeCount = wholeCount;
-    copy.heldCount = heldCount;
+    copy.held.or(held);
+    copy.heldSince = heldSince;
     return copy;
   }
 
@@ -156,18 +164,16 @@ public final class Page {
     if (whole == null) {
       whole = new WholeClaim[Run.SLOTS];
     }
-    count(whole[offset], -1);
-    count(claim, 1);
+    wholeCount += (claim == null ? 0 : 1) - (whole[offset] == null ? 0 : 1);
     whole[offset] = claim;
+    if (claim != null && claim.isHeld()) {
+      heldSince = mayHoldAnyFrom(claim.grantedAt()) ? heldSince : claim.grantedAt();
+      held.set(offset);
+    } else {
+      held.clear(offset);
+    }
     if (wholeCount == 0) {
       whole = null;
-    }
-  }
-
-  private void count(@Nullable WholeClaim claim, int change) {
-    if (claim != null) {
-      wholeCount += change;
-      heldCount += claim.isHeld() ? change : 0;
     }
   }
 

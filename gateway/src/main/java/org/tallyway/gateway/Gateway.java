@@ -47,6 +47,10 @@ public record Gateway(
    */
   public void sweepDoubts(int gateways) {
     Sweep.start(world, settler, gateways);
+  }
+
+  /** Starts the other rounds that one core of each process makes. Call it on the loop. */
+  public void startRounds(int gateways) {
     sends.startDisowning(world, Sweep.periodAmong(gateways));
     freezes.start(Sweep.periodAmong(gateways));
   }

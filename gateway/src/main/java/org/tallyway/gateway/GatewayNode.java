@@ -145,7 +145,11 @@ public final class GatewayNode implements RunningNode {
     Gateway first = cores.values().iterator().next();
     LogKeys logKeys = logKeys();
     adapters.checkAmountsBy(new AmountCheck(first.world(), logKeys));
-    context.loop().execute(() -> first.sweepDoubts(config.trust().nodes(Role.GATEWAY).size()));
+    int gateways = config.trust().nodes(Role.GATEWAY).size();
+    context.loop().execute(() -> first.startRounds(gateways));
+    // That is a loop for bulk work if there is any, so no cash-out waits behind a crowd of doubts.
+    Gateway last = List.copyOf(cores.values()).getLast();
+    last.world().loop().execute(() -> last.sweepDoubts(gateways));
     addGauges();
     banks.follow(List.copyOf(cores.values()));
     Standby.warmUp(

@@ -81,6 +81,9 @@ public final class GatewayRoutes {
   /** About 50 receipts. Checking more would hold up the single payments on the same loop. */
   private static final int LONG_LIST_BYTES = 40 << 10;
 
+  /** The same for about 60 slots to follow, each of which may need a request to its bank. */
+  private static final int LONG_QUESTION_BYTES = 2 << 10;
+
   private static final ListRequest.Form<SlotId, PaymentReport> OUTCOMES =
       new ListRequest.Form<>(
           "slots",
@@ -202,10 +205,7 @@ public final class GatewayRoutes {
     call.leaveDoor();
     boolean light =
         call.body().length < LONG_LIST_BYTES && Priority.read(call, 1) == Priority.INSTANT;
-    Loop loop =
-        (bulkLoops.isEmpty() || light)
-            ? call.loop()
-            : bulkLoops.get(Math.floorMod(longLists.getAndIncrement(), bulkLoops.size()));
+    Loop loop = light ? call.loop() : loopForLongList(call);
     Payments payments = Objects.requireNonNull(cores.get(loop)).payments();
     loop.dispatch(
         () ->
@@ -218,6 +218,12 @@ public final class GatewayRoutes {
                   }
                   serveOn(loop, call, request, service.apply(payments));
                 }));
+  }
+
+  private Loop loopForLongList(Exchange call) {
+    return bulkLoops.isEmpty()
+        ? call.loop()
+        : bulkLoops.get(Math.floorMod(longLists.getAndIncrement(), bulkLoops.size()));
   }
 
   private static boolean isFromLog(Exchange call) {
@@ -292,10 +298,12 @@ public final class GatewayRoutes {
   }
 
   private void follow(Exchange call) {
-    Gateway core = core(call);
-    OUTCOMES
-        .handler((slots, done) -> UnderWay.follow(core.world(), core.settler(), slots, done))
-        .accept(call);
+    Loop loop = call.body().length < LONG_QUESTION_BYTES ? call.loop() : loopForLongList(call);
+    Gateway core = Objects.requireNonNull(cores.get(loop));
+    Consumer<Exchange> handler =
+        OUTCOMES.handler(
+            (slots, done) -> UnderWay.follow(core.world(), core.settler(), slots, done));
+    loop.dispatch(() -> call.guard(() -> handler.accept(call)));
   }
 
   private void seen(Exchange call) {

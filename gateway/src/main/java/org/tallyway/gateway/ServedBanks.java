@@ -124,8 +124,10 @@ final class ServedBanks {
       CompletableFuture.runAsync(
               () -> {
                 core.world().banks().put(served.name(), served);
-                if (first) {
+                if (core.equals(cores.getLast())) {
                   core.sweepDoubtsOf(served, context.trust().nodes(Role.GATEWAY).size());
+                }
+                if (first) {
                   addGauge(served);
                 }
               },

@@ -3,10 +3,12 @@ package org.tallyway.gateway.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +56,34 @@ class BatchRouteTest implements FrameAnswer.Listener {
             new LogKeys(http.client("gateway", side.outside), _ -> List.of(), () -> ""),
             new Metrics())
         .addTo(http.listen("gateway", side.loopOf(0)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, true", "500, false"})
+  void aLongQuestionIsLeftToALoopForBulkWork(int slots, boolean answered) {
+    new GatewayRoutes(
+            Map.of(side.loopOf(0), side.gateway(0), side.loopOf(1), side.gateway(1)),
+            List.of(side.loopOf(1)),
+            new LogKeys(http.client("two-loops", side.outside), _ -> List.of(), () -> ""),
+            new Metrics())
+        .addTo(http.listen("two-loops", side.loopOf(0)));
+    String list = String.join(",", Collections.nCopies(slots, "{\"lane\": 0, \"slot\": 1}"));
+    byte[] body = ("{\"slots\": [" + list + "]}").getBytes(StandardCharsets.UTF_8);
+    side.loopOf(1).pause();
+
+    CompletableFuture<HttpResult> answer =
+        http.client("log", side.outside)
+            .send(
+                Request.post(
+                    URI.create("http://two-loops"),
+                    "/v1/payments/follow",
+                    body,
+                    Duration.ofSeconds(5)));
+    side.runFor(Duration.ofMillis(500));
+    assertThat(answer.isDone()).isEqualTo(answered);
+
+    side.loopOf(1).resume();
+    assertThat(((HttpResult.Answered) side.clock.await(answer)).response().status()).isEqualTo(200);
   }
 
   @ParameterizedTest

@@ -203,7 +203,11 @@ final class PaymentSide {
             new PaymentsUnderWay(inHandLimit),
             rejections,
             new OwnSends("gateway-" + number, machine));
-    loop.execute(() -> gateway.sweepDoubts(1));
+    loop.execute(
+        () -> {
+          gateway.sweepDoubts(1);
+          gateway.startRounds(1);
+        });
     gateways.put(number, gateway);
   }
 

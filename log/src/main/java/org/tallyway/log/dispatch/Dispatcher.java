@@ -61,7 +61,9 @@ final class Dispatcher {
   private static final long STILL_NEWS_NANOS = Duration.ofSeconds(8).toNanos();
 
   private static final Duration REVIEW = Duration.ofMillis(50);
-  private static final int SLOTS_IN_QUESTION = 2048;
+
+  /** A question is answered after its last look-up, so a crowd is spread over the gateways. */
+  private static final int SLOTS_IN_QUESTION = 512;
 
   /** Each slot may cost a look-up at its bank, and cash-outs must not queue behind a file's. */
   private static final int SLOTS_IN_BULK_QUESTION = 256;

@@ -34,6 +34,14 @@ final class LinkedGateway {
   /** Beyond its usual round trip. */
   private static final long ANSWERING_NANOS = Duration.ofMillis(20).toNanos();
 
+  /**
+   * One that was away for so long comes back with old answers to work off, and its connections to
+   * the ledger and the banks have yet to be made again.
+   */
+  private static final long AWAY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final long REST_NANOS = Duration.ofSeconds(4).toNanos();
+
   private static final long JUST_NOW_NANOS = Duration.ofMillis(300).toNanos();
 
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
@@ -88,6 +96,12 @@ final class LinkedGateway {
   private long silentNanos;
 
   private long heardAt;
+  private long failedAt;
+
+  /** One that is ready for the first time has only been slower to start. */
+  private boolean wasEverReady;
+
+  private long restsUntil;
   private long fullUntil;
   private long shunnedUntil;
   private long shunningNanos;
@@ -126,6 +140,7 @@ final class LinkedGateway {
     this.whenInUse = whenInUse;
     fullUntil = loop.nanoTime();
     shunnedUntil = fullUntil;
+    restsUntil = fullUntil;
     tookAt = fullUntil;
     sharedAt = fullUntil;
     heardAt = fullUntil - WARNING_PAUSE_NANOS;
@@ -152,8 +167,10 @@ final class LinkedGateway {
     probe(true);
   }
 
+  /** Whether it has missed a roll call, or is only just back. It then gets what no other can. */
   boolean isAbsent() {
-    return called && loop.nanoTime() - probedAt > roundTripNanos + ANSWERING_NANOS;
+    long now = loop.nanoTime();
+    return now - restsUntil < 0 || (called && now - probedAt > roundTripNanos + ANSWERING_NANOS);
   }
 
   /** If it has not, it is asked to. */
@@ -190,9 +207,19 @@ final class LinkedGateway {
 
   /** Has new work go elsewhere, until it says that it is ready. */
   void avoid() {
-    ready = false;
+    setReady(false);
     probedAt = loop.nanoTime();
     whenInUse.accept(this);
+  }
+
+  private void setReady(boolean now) {
+    if (ready && !now) {
+      failedAt = loop.nanoTime();
+    } else if (!ready && now && wasEverReady && loop.nanoTime() - failedAt >= AWAY_NANOS) {
+      restsUntil = loop.nanoTime() + REST_NANOS;
+    }
+    ready = now;
+    wasEverReady |= now;
   }
 
   /** It has refused a whole request. */
@@ -374,9 +401,9 @@ final class LinkedGateway {
     if (health instanceof HttpResult.Answered(Response response)) {
       silentNanos = 0;
       heardAt = loop.nanoTime();
-      ready = response.status() == 200;
+      setReady(response.status() == 200);
     } else if (flights.isEmpty()) {
-      ready = false;
+      setReady(false);
     }
     whenInUse.accept(this);
   }

@@ -244,7 +244,7 @@ final class LinkedGateways {
     long nearest = nearestOf(roster);
     return roster.stream()
         .filter(its -> its.roundTripNanos() - nearest > NEAR_NANOS)
-        .filter(its -> its.isFit() && !working.contains(its));
+        .filter(its -> its.isFit() && !its.isAbsent() && !working.contains(its));
   }
 
   private boolean hasJustPassed(LinkedGateway gateway) {

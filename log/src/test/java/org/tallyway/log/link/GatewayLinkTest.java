@@ -606,6 +606,23 @@ class GatewayLinkTest {
   }
 
   @Test
+  void aGatewayThatIsBackFromACutRestsBeforeItHasCashOutsAgain() {
+    GatewayLink link = linkTo(2);
+    sendFor(link, 1000);
+    run(100);
+    gateways.getFirst().dead = true;
+    sendFor(link, 10_000);
+    gateways.getFirst().dead = false;
+    int before = gateways.getFirst().rows;
+
+    sendFor(link, 3900);
+    assertThat(gateways.getFirst().rows).isEqualTo(before);
+
+    sendFor(link, 500);
+    assertThat(gateways.getFirst().rows).isGreaterThan(before);
+  }
+
+  @Test
   void aNewLeaderGivesNothingToGatewaysThatMissItsRollCall() {
     GatewayLink link = linkTo(6);
     link.followList();

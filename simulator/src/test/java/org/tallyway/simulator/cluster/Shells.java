@@ -319,6 +319,7 @@ final class Shells {
             rejections,
             new OwnSends(life.host.name(), "its only machine"));
     core.sweepDoubts(1);
+    core.startRounds(1);
     var logKeys =
         new LogKeys(
             http,

@@ -568,11 +568,11 @@ class GatewayLinkTest {
   void theHiccupsOfTheLedgerAndOfColdGatewaysDrawInNoneBeyondTheTeam() {
     hosts = number -> "machine-" + number % 9;
     GatewayLink link = linkFrom(0, number -> number % 3);
-    Frame frame = frameOf(40);
-    for (int tick = 0; tick < 6000; tick++) {
-      boolean hiccup = tick % 100 < 20;
+    Frame frame = frameOf(130);
+    for (int tick = 0; tick < 3000; tick++) {
+      boolean hiccup = tick % 100 < 30;
       for (Fake gateway : gateways) {
-        int millis = hiccup ? 400 : 100;
+        int millis = hiccup ? 600 : 100;
         gateway.claiming = Duration.ofMillis(gateway.distance.toMillis() > 1 ? 1000 : millis);
       }
       send(link, "f", frame, Priority.INSTANT);
@@ -585,7 +585,7 @@ class GatewayLinkTest {
             .filter(its -> its.distance.toMillis() > 1)
             .mapToInt(its -> its.rows)
             .sum();
-    assertThat(distant).as("of 240,000").isLessThan(4800);
+    assertThat(distant).as("of 390,000").isLessThan(7800);
   }
 
   @Test

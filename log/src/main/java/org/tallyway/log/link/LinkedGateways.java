@@ -188,13 +188,13 @@ final class LinkedGateways {
   }
 
   /**
-   * The team, with a stand-in for each that has failed or is not allowed. Slowness brings in none:
-   * it would be cold, and so slower, and its compiler would slow its neighbours in turn
-   * (journal/a-cut-site.md).
+   * Those of the team that are allowed and have not failed, and others only if they are few.
+   * Slowness brings in none: it would be cold, and so slower, and its compiler would slow its
+   * neighbours in turn (journal/a-cut-site.md).
    */
   private List<LinkedGateway> roster(Predicate<LinkedGateway> allowed) {
     List<LinkedGateway> roster = new ArrayList<>(Math.min(TEAM, all.size()));
-    for (int i = 0; i < all.size() && roster.size() < TEAM; i++) {
+    for (int i = 0; i < all.size() && (i < TEAM || roster.size() < MOST_AT_WORK); i++) {
       LinkedGateway gateway = all.get((first + i) % all.size());
       if (gateway.isReady() && allowed.test(gateway)) {
         roster.add(gateway);

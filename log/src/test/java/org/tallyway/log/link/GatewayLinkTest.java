@@ -565,7 +565,7 @@ class GatewayLinkTest {
   }
 
   @Test
-  void theHiccupsOfTheLedgerAndOfColdGatewaysDrawInNoneBeyondTheTeam() {
+  void theLedgersHiccupsSendFewRowsToOtherSitesAndNoneBeyondTheTeam() {
     hosts = number -> "machine-" + number % 9;
     GatewayLink link = linkFrom(0, number -> number % 3);
     Frame frame = frameOf(130);
@@ -620,6 +620,22 @@ class GatewayLinkTest {
 
     sendFor(link, 500);
     assertThat(gateways.getFirst().rows).isGreaterThan(before);
+  }
+
+  @Test
+  void aLostSiteBringsInNoColdGatewayWhileMostOfTheTeamIsLeft() {
+    GatewayLink link = linkFrom(1, number -> number % 4);
+    gateways.forEach(its -> its.dead = its.url.getPort() % 4 == 0);
+    gateways.forEach(its -> its.claiming = Duration.ofMillis(200));
+    link.callRoll(0);
+    run(100);
+    Frame frame = frameOf(130);
+    for (int tick = 0; tick < 500; tick++) {
+      send(link, "f", frame, Priority.INSTANT);
+      run(10);
+    }
+
+    assertThat(rows().subList(24, 300)).containsOnly(0);
   }
 
   @Test

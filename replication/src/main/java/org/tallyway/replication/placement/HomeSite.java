@@ -41,6 +41,10 @@ final class HomeSite {
     return atStart;
   }
 
+  boolean holds(String voter) {
+    return atStart.contains(voter);
+  }
+
   /** Takes a review's view of the leader and the voters beside it, among all that answer. */
   void review(List<String> near, List<String> heard) {
     List<String> site = near.containsAll(heard) ? List.of() : near;

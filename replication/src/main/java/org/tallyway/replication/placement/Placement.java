@@ -56,7 +56,10 @@ public final class Placement {
    */
   private static final int LONG_REPLAY_REVIEWS = 15;
 
-  /** A replay moves in bursts, so one review cannot show that it is long. */
+  /**
+   * A replay moves in bursts, so one review cannot show that it is long. They count from the
+   * election, after which a neighbour needs a moment to say that it serves.
+   */
   private static final int REVIEWS_OF_LONG_REPLAY = 3;
 
   /**
@@ -186,7 +189,7 @@ public final class Placement {
 
   /** Whether another site led before this node's start, and one of its voters passes the test. */
   public boolean isAwayFromHome(Predicate<String> couldWin) {
-    return !home.atStart().contains(self) && home.atStart().stream().anyMatch(couldWin);
+    return !home.holds(self) && home.atStart().stream().anyMatch(couldWin);
   }
 
   /** Call it after each review in which a leader is known. */
@@ -194,7 +197,8 @@ public final class Placement {
     Survey survey = survey();
     // A voter that is away may be anywhere, and must not make one site look like several.
     List<String> heard = log.voters().stream().filter(survey.readings()::containsKey).toList();
-    if (serving && heard.contains(leader)) {
+    // A far leader that is kept only while the group is cold says nothing of the callers.
+    if (serving && reviewedAt - coldUntil >= 0 && heard.contains(leader)) {
       home.review(
           heard.stream().filter(v -> survey.distance(leader, v) < BETTER_PLACED_NANOS).toList(),
           heard);
@@ -221,7 +225,7 @@ public final class Placement {
     long appliedLately = unapplied - toApply.orElse(0);
     unapplied = toApply.orElse(0);
     reviewsOfLongReplay =
-        unapplied / LONG_REPLAY_REVIEWS > Math.max(0, appliedLately) ? reviewsOfLongReplay + 1 : 0;
+        leading && unapplied / LONG_REPLAY_REVIEWS > Math.max(0, appliedLately) ? reviewsOfLongReplay + 1 : 0;
     long now = world.loop().nanoTime();
     long sinceLast = Math.max(1, now - reviewedAt);
     reviewedAt = now;
@@ -305,16 +309,14 @@ public final class Placement {
    * again than another, since each persists in its own time.
    */
   private Optional<String> yieldToOneThatServes(Survey survey, List<String> successors, long now) {
+    // Just after a start, round trips and syncs say more about cold code than about distance.
+    List<String> near =
+        successors.stream()
+            .filter(v -> home.holds(v) || survey.distance(self, v) < BETTER_PLACED_NANOS)
+            .toList();
     Optional<String> ready =
-        best(
-                survey,
-                successors.stream()
-                    .filter(v -> isFit(survey, v))
-                    .filter(
-                        v ->
-                            reviewsOfLongReplay >= REVIEWS_OF_LONG_REPLAY
-                                || survey.distance(self, v) < BETTER_PLACED_NANOS)
-                    .toList())
+        best(survey, near)
+            .or(() -> best(survey, successors).filter(_ -> reviewsOfLongReplay >= REVIEWS_OF_LONG_REPLAY))
             .filter(_ -> now - retryAt >= 0);
     if (ready.isPresent()) {
       retryAt = now + RETRY_NANOS;

@@ -1,5 +1,6 @@
 package org.tallyway.replication.placement;
 
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.tallyway.replication.placement.ThreeSites.siteOf;
 
@@ -59,6 +60,37 @@ class RestartPlacementTest {
 
     sites.run(5);
     assertThat(siteOf(far)).isPositive();
+    assertThat(siteOf(sites.leader())).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {9, 10, 11})
+  void aWinnerThatIsStillReplayingHandsOverToItsNeighbourThoughThatLooksSlow(int seed) {
+    var sites = new ThreeSites(seed).settledIn(0);
+    Rig rig = sites.rig;
+    String former = sites.leader();
+    String neighbour = former.equals("n0") ? "n1" : "n0";
+    // Only the former leader has the newest log.
+    rig.isolate(former);
+    sites.run(0.05);
+    rig.listed.forEach(rig::kill);
+    rig.heal();
+    rig.listed.forEach(rig::start);
+    rig.life(former).whenOpened = tape -> tape.reads = _ -> new CompletableFuture<>();
+    sites.handicaps.put(neighbour, () -> Duration.ofMillis(25));
+
+    assertThat(sites.leader()).isEqualTo(neighbour);
+  }
+
+  @Test
+  void aFarLeaderThatIsOnlyKeptWhileColdDoesNotMakeItsSiteTheHome() {
+    ThreeSites sites = withoutPower(new ThreeSites(12).settledIn(0));
+    start(sites, sites.rig.listed, name -> Duration.ofSeconds(siteOf(name) == 0 ? 3 : 0));
+    sites.callersSite = 0;
+    sites.run(10);
+
+    start(withoutPower(sites), sites.rig.listed, _ -> Duration.ZERO);
+
     assertThat(siteOf(sites.leader())).isZero();
   }
 

@@ -63,6 +63,29 @@ class RebootedLaneTest {
     assertThat(issuesSoonAfterRebooting(rig.nodes)).isTrue();
   }
 
+  /** It has missed the new tenure, so the lane needs another. The board is lost before that. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.25, 0.5, 0.75})
+  void aReplicaThatCatchesUpLateAfterAPowerCutHoldsNoPayoutUp(double intoAWindow) {
+    declare(0, 1, 2);
+    rig.run(intoAWindow);
+    rig.nodes.forEach(RigNode::crash);
+    rig.nodes.forEach(RigNode::reboot);
+    rig.nodes.subList(0, 2).forEach(RigNode::restart);
+    rig.node(0).lead();
+    while (!issues()) {
+      rig.run(0.02);
+    }
+
+    rig.nodes.forEach(node -> node.reachesBoard = false);
+    rig.node(2).restart();
+
+    for (int i = 0; i < 20; i++) {
+      rig.run(0.1);
+      assertThat(issues()).isTrue();
+    }
+  }
+
   /** As it waits the copy restarts and reboots, which must earn it nothing. */
   @ParameterizedTest
   @EnumSource

@@ -246,7 +246,8 @@ final class TenureCheck {
     return !own.equals(Tenure.NONE) && own.equals(confirmed) && own.equals(machine.tenure());
   }
 
-  private boolean hasSeenWork(Schedule now) {
+  /** Whether the windows have moved on since this replica caught up. */
+  boolean hasSeenWork(Schedule now) {
     return inherited != null
         && (now.closed() != inherited.closed()
             || now.known() != inherited.known()

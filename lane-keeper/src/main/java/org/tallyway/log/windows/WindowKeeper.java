@@ -417,8 +417,9 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
       }
       tenureCheck.pursue(machine, status, vouchedFor, this::review);
     } else if (!machine.schedule().inHand().isEmpty()
-        && peers.tenureForNewcomers(tenureCheck.heritage()) > recordedTenure()) {
-      // The lane goes on meanwhile. See journal/the-same-machine.md.
+        && peers.tenureForNewcomers(tenureCheck.heritage()) > recordedTenure()
+        && (restsOnNewcomers || tenureCheck.hasSeenWork(machine.schedule()))) {
+      // A lane that has moved its windows on goes on meanwhile. See journal/the-same-machine.md.
       tenureCheck.pursue(machine, status, true, this::review);
     } else if (!tenureCheck.hasRecorded(restores.tenureDue(machine))) {
       tenureCheck.mark(

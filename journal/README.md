@@ -278,6 +278,7 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [rounds](rounds.md) | The log runs one round at a time, which saves a quarter of the cores. |
 | [payday](payday.md) | What still made cash-outs wait for a file, stage by stage. |
 | [a-start-side-by-side](a-start-side-by-side.md) | A lane's start against its floor, what now overlaps, and why profiles gain nothing even on spare cores. |
+| [a-cold-leaders-cores](a-cold-leaders-cores.md) | A power cut and a takeover on separate machines, thread by thread, and what each cure gained. |
 | [one-cold-leader](one-cold-leader.md) | After a power cut the site that last led bids first, and a far leader stays until the others are warm. |
 | [short-restarts](short-restarts.md) | Where a restart's seconds go, why warm-ups come later, and why the cache has no profiles. |
 | [long-queues](long-queues.md) | A payout does not age while its bank takes those before it, and says when it should leave. |

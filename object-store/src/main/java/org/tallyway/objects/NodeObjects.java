@@ -50,6 +50,9 @@ public final class NodeObjects {
                 bytes -> (node.freeDisk().bytes() - bytes) / 2 > keptFree,
                 checkKib << 10,
                 node.metrics()));
+    if (config.role() == Role.LOG) {
+      objects.leaveStoresUntil(StartRush.end(loop));
+    }
     Executor lenders = node.newWorkers("objects-lend", LENDERS);
     node.addRoutes(routes -> ObjectRoute.addTo(routes, objects, lenders, LENDERS));
     node.reportConcerns(objects::concerns);

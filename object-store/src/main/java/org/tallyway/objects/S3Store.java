@@ -60,12 +60,15 @@ public final class S3Store implements ObjectStore {
   private final StoreUrl url;
   private final Semaphore room = new Semaphore(MAX_REQUESTS_IN_HAND);
   private final Semaphore connections = new Semaphore(CONNECTIONS, true);
+  private final CompletableFuture<Void> needed = new CompletableFuture<>();
   private final CompletableFuture<S3Client> client;
 
-  /** The SDK takes about a second to load, which it does in the background. */
+  /** The SDK takes about a second to load, which it does in the background at the first request. */
   public S3Store(StoreUrl url) {
     this.url = url;
-    client = supplyAsync(() -> connect(url), Thread.ofPlatform().daemon().name("s3-start")::start);
+    client =
+        needed.thenApplyAsync(
+            _ -> connect(url), Thread.ofPlatform().daemon().name("s3-start")::start);
   }
 
   private static S3Client connect(StoreUrl url) {
@@ -185,6 +188,7 @@ public final class S3Store implements ObjectStore {
     if (!room.tryAcquire()) {
       return completedFuture(failed.apply("too many requests are waiting"));
     }
+    needed.complete(null);
     return supplyAsync(() -> inTurn(call, failed), Thread::startVirtualThread)
         .whenComplete((_, _) -> room.release());
   }

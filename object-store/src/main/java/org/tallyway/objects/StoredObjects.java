@@ -71,6 +71,7 @@ public final class StoredObjects {
   private volatile Places places;
   private volatile CompletableFuture<Void> gathered = completedFuture(null);
   private volatile Optional<Upkeep> upkeep = Optional.empty();
+  private volatile CompletableFuture<?> spareTime = completedFuture(null);
 
   /** It reads at once, but does no upkeep until it is given a plan to {@link #follow}. */
   public StoredObjects(World world) {
@@ -304,13 +305,22 @@ public final class StoredObjects {
       return;
     }
     upkeep.ifPresent(Upkeep::stop);
+    upkeep.ifPresent(_ -> spareTime.complete(null));
     var next = new Places(world, plan);
     places = next;
     var work = new Upkeep(next, id -> replaceUnder(next, id), () -> followers);
     catalogs.forEach(work::keep);
     upkeep = Optional.of(work);
     work.report().forEach(place -> measure(place.place()));
-    work.start();
+    work.start(spareTime);
+  }
+
+  /**
+   * Puts off the first plan's uploads and checks of stores, unless somebody changes the plan or
+   * asks for a {@link #check}. Reads go on. Call it before {@link #follow}.
+   */
+  public void leaveStoresUntil(CompletableFuture<?> then) {
+    spareTime = then.copy();
   }
 
   /**
@@ -349,6 +359,7 @@ public final class StoredObjects {
 
   /** The {@link #report} after a fresh look at each place, which takes a few seconds at most. */
   public CompletableFuture<List<PlaceReport>> check() {
+    spareTime.complete(null);
     return upkeep.map(Upkeep::check).orElseGet(() -> completedFuture(List.of()));
   }
 

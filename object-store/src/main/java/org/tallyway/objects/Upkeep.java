@@ -108,11 +108,17 @@ final class Upkeep {
                 place));
   }
 
-  void start() {
-    keepers.forEach(Keeper::start);
-    if (!stores.isEmpty()) {
-      chores.repeat(Duration.ZERO, independence::review);
-    }
+  /** The folder is seen to at once, and the stores when {@code spareTime} has come. */
+  void start(CompletableFuture<?> spareTime) {
+    local.start();
+    var _ =
+        spareTime.thenRun(
+            () -> {
+              keepers.stream().filter(keeper -> !keeper.equals(local)).forEach(Keeper::start);
+              if (!stores.isEmpty()) {
+                chores.repeat(Duration.ZERO, independence::review);
+              }
+            });
     chores.repeat(
         Duration.ZERO,
         () -> {

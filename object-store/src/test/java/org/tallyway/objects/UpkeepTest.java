@@ -20,6 +20,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.tallyway.runtime.config.Role;
 import org.tallyway.runtime.metrics.Metrics;
 import org.tallyway.runtime.store.FileTrees;
@@ -430,6 +431,25 @@ class UpkeepTest {
     objects.follow(KEEP);
     clock.runFor(Duration.ofSeconds(4));
     assertThat(ids).allMatch(a::holdsSound);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"the rush ends", "a person asks", "the plan changes"})
+  void aStartLeavesTheStoresAloneAndSaysWhatTheyLackUntil(String then) {
+    var rushEnds = new CompletableFuture<Void>();
+    add(3);
+    objects.leaveStoresUntil(rushEnds);
+    run(KEEP);
+    assertThat(ids).noneMatch(a::holdsSound).noneMatch(b::holdsSound).allMatch(this::canBeRead);
+    assertThat(objects.report().subList(1, 3)).allMatch(place -> place.lacking() > 0);
+
+    switch (then) {
+      case "the rush ends" -> rushEnds.complete(null);
+      case "a person asks" -> clock.await(objects.check());
+      default -> objects.follow(DROP);
+    }
+    clock.runFor(Duration.ofSeconds(4));
+    assertThat(ids).allMatch(a::holdsSound).allMatch(b::holdsSound);
   }
 
   @Property(tries = 25, seed = "1")

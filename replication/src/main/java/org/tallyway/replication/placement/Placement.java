@@ -225,7 +225,9 @@ public final class Placement {
     long appliedLately = unapplied - toApply.orElse(0);
     unapplied = toApply.orElse(0);
     reviewsOfLongReplay =
-        leading && unapplied / LONG_REPLAY_REVIEWS > Math.max(0, appliedLately) ? reviewsOfLongReplay + 1 : 0;
+        leading && unapplied / LONG_REPLAY_REVIEWS > Math.max(0, appliedLately)
+            ? reviewsOfLongReplay + 1
+            : 0;
     long now = world.loop().nanoTime();
     long sinceLast = Math.max(1, now - reviewedAt);
     reviewedAt = now;
@@ -316,7 +318,10 @@ public final class Placement {
             .toList();
     Optional<String> ready =
         best(survey, near)
-            .or(() -> best(survey, successors).filter(_ -> reviewsOfLongReplay >= REVIEWS_OF_LONG_REPLAY))
+            .or(
+                () ->
+                    best(survey, successors)
+                        .filter(_ -> reviewsOfLongReplay >= REVIEWS_OF_LONG_REPLAY))
             .filter(_ -> now - retryAt >= 0);
     if (ready.isPresent()) {
       retryAt = now + RETRY_NANOS;

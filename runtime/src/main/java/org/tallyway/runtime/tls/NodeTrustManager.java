@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509ExtendedTrustManager;
+import org.jspecify.annotations.Nullable;
 import org.tallyway.runtime.config.Address;
 import org.tallyway.runtime.config.Identity;
 import org.tallyway.runtime.config.IndexSettings;
@@ -27,6 +28,11 @@ public final class NodeTrustManager extends X509ExtendedTrustManager
   private interface ChainCheck {
     void by(X509ExtendedTrustManager authorities) throws CertificateException;
   }
+
+  /** Reading the parties' authorities costs more than a handshake, and they seldom change. */
+  private record Anchors(List<Party> parties, X509ExtendedTrustManager manager) {}
+
+  private static volatile @Nullable Anchors lastUsed;
 
   private final Supplier<Trust> trust;
   private final Optional<String> meant;
@@ -94,7 +100,7 @@ public final class NodeTrustManager extends X509ExtendedTrustManager
       checkIndex(now, chain, checkChain);
       return;
     }
-    checkChain.by(Tls.trusting(now.authorities()));
+    checkChain.by(anchorsOf(now));
     Identity server =
         now.identify(chain[0])
             .orElseThrow(() -> new CertificateException("its party may not run such a node"));
@@ -103,6 +109,15 @@ public final class NodeTrustManager extends X509ExtendedTrustManager
     if (!listed.isEmpty() && !listed.contains(server.name())) {
       throw new CertificateException(server.name() + " answered in place of " + listed.getFirst());
     }
+  }
+
+  private static X509ExtendedTrustManager anchorsOf(Trust trust) {
+    Anchors known = lastUsed;
+    if (known == null || !known.parties().equals(trust.parties())) {
+      known = new Anchors(trust.parties(), Tls.trusting(trust.authorities()));
+      lastUsed = known;
+    }
+    return known.manager();
   }
 
   @Override

@@ -31,7 +31,8 @@ Every bound was in rows, and a deadline is in seconds.
 A seal that took over 1.5 s shows how many rows the lane can seal in a second. The room for unsealed rows is then three times that, and doubles with each prompt seal.
 Rows wait at the door meanwhile, so callers are pushed back, and after 10 s they hear `overloaded`. A file stops sooner than cash-outs, and leaves them a quarter of the room.
 
-The room is never under 4,096 rows, since a seal can be late for other reasons, as after a restart.
+The room is never under 4,096 rows, since a seal can be late for other reasons. Windows that hold none of this leader's rows do not count at all.
+The first version counted them. After a power cut, followers replay for up to 2.8 s once there is a leader, so it would have cut the room just as the backlog came.
 
 ## The forced test
 

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,20 +58,41 @@ class SlowWritersTest {
     assertThat(results).hasSize(offered).hasOnlyElementsOfType(DecisionResult.Issued.class);
   }
 
+  /** As after a restart, when its followers are still replaying their logs. */
+  @Test
+  void aNewLeaderIsNotHeldBackBySealsThatWereLateWithoutItsRows() {
+    rig.nodes.forEach(node -> node.writers.pause());
+    rig.node(1).lead();
+    rig.run(3);
+    offer(rig.node(1), 5000, Urgency.INSTANT);
+    rig.nodes.forEach(node -> node.writers.resume());
+    rig.run(0.1);
+    offer(rig.node(1), 5000, Urgency.INSTANT);
+    rig.run(0.1);
+    offer(rig.node(1), 5000, Urgency.INSTANT);
+    rig.run(0.1);
+
+    assertThat(results).hasSize(offered).hasOnlyElementsOfType(DecisionResult.Issued.class);
+  }
+
   private void offerFor(int seconds, Urgency urgency) {
-    RigNode leader = rig.node(0);
     for (int tenth = 0; tenth < 10 * seconds; tenth++) {
-      List<Decision> rows =
-          IntStream.range(offered, offered += ROWS_IN_TENTH)
-              .mapToObj(i -> Rig.decision("id-" + i, i % 50, 100))
-              .toList();
-      leader
-          .core
-          .payouts()
-          .front()
-          .decide(leader.loop, Origin.OPERATOR, rows, urgency, results::addAll);
+      offer(rig.node(0), ROWS_IN_TENTH, urgency);
       rig.run(0.1);
     }
+  }
+
+  private void offer(RigNode leader, int count, Urgency urgency) {
+    List<Decision> rows =
+        IntStream.range(offered, offered + count)
+            .mapToObj(i -> Rig.decision("id-" + i, i % 50, 100))
+            .toList();
+    offered += count;
+    leader
+        .core
+        .payouts()
+        .front()
+        .decide(leader.loop, Origin.OPERATOR, rows, urgency, results::addAll);
   }
 
   private void slowDown(int index) {

@@ -22,7 +22,7 @@ public final class SealRoom {
   /** After a late seal, only this much work is let in at a time. */
   private static final long WORK_AHEAD_NANOS = Duration.ofSeconds(3).toNanos();
 
-  /** A seal can be late for reasons that are not its rows, as after a restart. */
+  /** A seal can be late for reasons that are not its rows. */
   private static final long LEAST_ROWS = 4096;
 
   private static final long UNLIMITED = Integer.MAX_VALUE;
@@ -43,6 +43,10 @@ public final class SealRoom {
   private long closed;
   private long reviewedAt;
   private long runningNanos;
+
+  /** A wait behind an earlier leader's windows, as after a restart, shows no rate. */
+  private long othersSealedAt;
+
   private long rows;
   private long sealedRows;
   private long room = UNLIMITED;
@@ -53,9 +57,18 @@ public final class SealRoom {
 
   /** A file leaves a quarter of the room to cash-outs. */
   public boolean admits(boolean instant) {
-    long lag = waiting.isEmpty() ? 0 : runningNanos - waiting.element().atNanos();
-    return lag <= (instant ? MOST_LAG_NANOS : LATE_NANOS)
+    return lagNanos() <= (instant ? MOST_LAG_NANOS : LATE_NANOS)
         && rows - sealedRows < (instant ? room : room - room / 4);
+  }
+
+  /** Windows that hold none of this leader's rows are ahead of all that it logs. */
+  private long lagNanos() {
+    for (Closing closing : waiting) {
+      if (closing.unsealed() > 0) {
+        return runningNanos - closing.atNanos();
+      }
+    }
+    return 0;
   }
 
   public void logged(int more) {
@@ -82,8 +95,12 @@ public final class SealRoom {
   private void sealed(Closing closing) {
     sealedRows = closing.rows();
     long took = runningNanos - closing.atNanos();
-    if (took > LATE_NANOS) {
-      long fits = closing.unsealed() * WORK_AHEAD_NANOS / (WINDOW_NANOS + took);
+    if (closing.unsealed() == 0) {
+      othersSealedAt = runningNanos;
+    }
+    long forRows = Math.min(took, runningNanos - othersSealedAt);
+    if (forRows > LATE_NANOS) {
+      long fits = closing.unsealed() * WORK_AHEAD_NANOS / (WINDOW_NANOS + forRows);
       room = Math.clamp(fits, LEAST_ROWS, room);
     } else if (took < WINDOW_NANOS && closing.first()) {
       room = Math.min(2 * room, UNLIMITED);

@@ -792,3 +792,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [many-gateways-starved-stripe](many-gateways-starved-stripe.md) | With 19 gateways, Stripe got a fifth of its rate |
 | [one-request-at-once-was-two](one-request-at-once-was-two.md) | A gateway exceeded a low `requests_at_once` |
 | [cents-under-amount-were-paid](cents-under-amount-were-paid.md) | Cents under `amount` were paid a hundred times over |
+| [restored-board-convicts-old-receipts](restored-board-convicts-old-receipts.md) | A restored board convicts the honest receipts that it forgot |

@@ -38,13 +38,16 @@ Two changes keep single faults cheap under that rule:
 
 ## Cost
 
-Each round of grants takes a call and a sync at every board node. Each row is one run, so the figures are rough. The real processes shared four cores of a machine with a load of 270, and `bench` sent 1,000 payments a second for 20 s with no wrong answer. The cost at 6,000 a second on free cores was not measured.
+Each round of grants takes a call and a sync at every board node. One build ran `scripts/cost-of-a-payment --rate 6000 --warmup 16 --seconds 16` on 32 quiet cores, with and without notes in turn, three times each. Marks had [no pace](marks-that-overlap.md) in either. No answer was wrong.
 
-| Run | Without the notes | With them |
+| Three runs | Without the notes | With them |
 | --- | --- | --- |
-| real processes: median wait, and the slowest 1% | 131 ms, 514 ms | 192 ms, 594 ms |
-| the same: processor time of the board, and of the ledger | 18.0 s, 10.1 s | 21.9 s, 10.3 s |
-| simulated, in three sites: median wait, and the longest while calm | 0.20 s, 0.22 s | 0.20 s, 0.23 s |
+| median added wait, ms | 13.9, 12.3, 11.8 | 13.3, 12.9, 11.7 |
+| the slowest 1%, ms | 34.7, 26.0, 25.3 | 26.4, 24.8, 24.3 |
+| the seven board nodes' processor time, µs a payment | 118, 114, 114 | 229, 220, 210 |
+| the ledger's | 148, 122, 115 | 138, 134, 128 |
+
+So notes cost no time that shows, and about a tenth of a core at each board node. An earlier run on four crowded cores, at 1,000 a second, had the median wait rise from 131 to 192 ms. So they do cost time where processors are short.
 
 **A wrong guess:** that notes are late whenever too few nodes have taken one. That is so of every new leader, whose first grants then left without them. Only the clock decides now.
 

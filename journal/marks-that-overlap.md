@@ -13,7 +13,7 @@ A watch had one call at the leader, and a board node one note on its way. A gran
 | A board node syncs once for all the notes that have gathered | Otherwise a far node with a slow disk would queue a sync for each. |
 | A far watch keeps several calls at a busy leader | Each mark uses one, and its confirmation brings the next. A leader of 0.5.0 answers them all at once, which is harmless. |
 | `Overlap` goes by the quickest round trip | Under 10 ms, one mark is on its way as before. So a busy disk or processor gets no more calls or syncs. |
-| A shard asks for a mark at most every 5 ms | On 41 machines its leader's loop was 69% busy, mostly with rounds and messages. A near holder had been given a mark for every round. |
+| A shard asks for a mark every 5 ms at most, with two in hand | On 41 machines its leader's loop was 69% busy, mostly with rounds and messages. A near holder had been given a mark for every round. |
 | Most answers only let replies leave | The whole review runs every 20 ms while all is well. Five of a round's seven notes change nothing, and cost none. The leader no longer decrypts its own notes. |
 
 ## What each gains
@@ -22,15 +22,19 @@ A watch had one call at the leader, and a board node one note on its way. A gran
 
 | 30 ms away | Before: mean, longest, ms | After |
 | --- | --- | --- |
-| the watches | 47.6, 67 | 32.9, 38 |
-| the board's nodes | 48.5, 68 | 33.1, 38 |
-| both | 53.4, 67 | 33.7, 38 |
-| both, and a third watch and three nodes are lost for 5 s and return | longest 68 | longest under 45 |
+| the watches | 45.1, 60 | 30.1, 35 |
+| the board's nodes | 45.7, 60 | 30.1, 35 |
+| both | 50.8, 60 | 30.1, 35 |
+| both, and a third watch and three nodes are lost for 5 s and return | longest 60 | longest under 45 |
 
 With every role in the simulator (seed 1, three sites, 2,000 cash-outs and 3,000 rows a second), witnessing fell from 47 to 34 ms, and the leader's loop was as busy as before, within 3 points. A commit took 35 ms in both, so proposals already overlap. While the cut site healed, witnessing took 36 to 58 ms in the mean.
 A cut site's longest stall gained nothing. Over six seeds it was 1.53 to 2.11 s before, and 1.64 to 2.23 s after, longer in four of them.
 
-**The cost:** a far watch or board node now syncs up to 200 times a second for a shard, where it was about 30. A near one does so no more often, where it had no bound. A grant may wait up to 5 ms for the next mark.
+On 41 machines at full load, with other changes too, a typical cash-out's witnessing took 35 ms. Release 0.5.0's took 55 to 60, though a run just before this change had 37.
+
+**The cost:** a far watch or board node now syncs up to 200 times a second for a shard, where it was about 30. A near one does so no more often, where it had no bound. Above that pace, a grant may wait up to 5 ms for the next mark.
+
+**A strict 5 ms between marks was worse on one machine.** At 6,000 payments a second, the median added wait was 14.4 to 15.8 ms, against 11.7 to 13.3 with no pace, and the board saved only 6% of its processor time. My guess is that rounds come in bursts, so a shard now has two marks in hand. That was checked in the rig, and not timed again.
 
 ## What was not built
 

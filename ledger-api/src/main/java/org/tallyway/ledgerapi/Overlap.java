@@ -8,7 +8,7 @@ import java.time.Duration;
  * a time, and each serves all that gathered meanwhile. See journal/marks-that-overlap.md.
  */
 public final class Overlap {
-  /** A shard asks for marks at least this far apart, however many rounds it commits. */
+  /** A shard asks for marks at least this far apart on average, however many rounds it commits. */
   public static final Duration GAP = Duration.ofMillis(5);
 
   private static final int MOST = 16;

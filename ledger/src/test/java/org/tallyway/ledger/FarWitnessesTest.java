@@ -84,7 +84,19 @@ class FarWitnessesTest extends WitnessedShard {
       clock.runFor(Duration.ofMillis(1));
     }
 
-    assertThat(board.noteCalls - before).isLessThanOrEqualTo(201 * NAMES.size());
+    assertThat(board.noteCalls - before).isLessThanOrEqualTo(203 * NAMES.size());
+  }
+
+  @Test
+  void roundsThatComeInShortBurstsWaitForNoMark() {
+    settleDown();
+    var waits = new ArrayList<Long>();
+    for (int i = 0; i < 200; i++) {
+      claimInBackground(waits::add);
+      clock.runFor(Duration.ofMillis(i % 2 == 0 ? 2 : 10));
+    }
+
+    assertThat(waits).hasSize(200).filteredOn(nanos -> nanos > 2_000_000).isEmpty();
   }
 
   @Test
@@ -146,7 +158,7 @@ class FarWitnessesTest extends WitnessedShard {
     long slot = nextSlot++;
     long began = clock.nanoTime();
     var claim = new Presentation.Claim("bank-0", random.nextLong());
-    var shown = new Presentation(slot(slot), new Hash(1, slot, 0, 0), SealCheck.MATCHES, claim);
+    var shown = new Presentation(slot(slot), new Hash(1, slot, 0, 0), SealCheck.NOT_MADE, claim);
     gateway.present(
         0,
         List.of(new Bundle(List.of(shown), new byte[20])),

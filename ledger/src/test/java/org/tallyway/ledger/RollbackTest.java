@@ -607,7 +607,6 @@ class RollbackTest extends WitnessedShard {
     assertThat(leader().health().concerns()).singleElement().asString().contains("east", "disk");
   }
 
-  /** A grant would otherwise leave on its mark. */
   /** It makes no block, and takes too few notes to stand in for a watch. */
   private void keepTheBoardFromRecording() {
     if (board.keepsMarks) {

@@ -129,7 +129,8 @@ final class Driver {
   }
 
   private void sample(Payment payment, long waitNanos) {
-    if (payment.issued instanceof DecisionResult.Issued issued) {
+    DecisionResult.Issued issued = payment.issued;
+    if (issued != null) {
       payment.step("answered");
       long due = payment.steps.getLast().utcMicros() - waitNanos / 1000;
       payment.steps.addFirst(new Samples.Step(due, "due"));

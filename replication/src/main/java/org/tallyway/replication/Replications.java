@@ -72,6 +72,8 @@ public final class Replications {
     var world =
         new World(
             loop,
+            // A shard's one loop is its limit, and a lane's is not (journal/the-calm.md).
+            config.role() == Role.LEDGER ? context.newLoop("raft-send") : loop,
             context.newLoop("raft-copy"),
             context.newWorker("raft-sync"),
             context.newWorker("raft-files"),

@@ -78,7 +78,7 @@ public final class Links implements Outbox {
     RpcPeer peer = peers.get(node);
     if (peer == null && !closed) {
       if (seat.others().contains(node)) {
-        peer = world.rpc().connect(node, world.loop());
+        peer = connect(node);
         peer.onDisconnect(() -> onDisconnect.accept(node));
         peers.put(node, peer);
       } else {
@@ -86,6 +86,13 @@ public final class Links implements Outbox {
       }
     }
     return Optional.ofNullable(peer);
+  }
+
+  private RpcPeer connect(String node) {
+    RpcPeer peer = world.rpc().connect(node, world.sendLoop());
+    return world.sendLoop().equals(world.loop())
+        ? peer
+        : new PeerOnAnotherLoop(peer, world.sendLoop(), world.loop());
   }
 
   /** Whether this replica has had anything to do with that other node. */

@@ -10,6 +10,7 @@ import org.tallyway.runtime.rpc.Rpc;
  * Everything through which a replica touches the outside.
  *
  * @param loop runs Raft and the role's machine
+ * @param sendLoop encrypts and writes what {@code loop} sends to its group, and may be the same
  * @param bulkLoop carries copies of a peer's files, and the notices that {@code loop} is busy
  * @param writer writes and syncs the log, and nothing else
  * @param keeper reads old entries, prepares log files and syncs a copy, one task at a time and in
@@ -18,6 +19,7 @@ import org.tallyway.runtime.rpc.Rpc;
  */
 public record World(
     Loop loop,
+    Loop sendLoop,
     Loop bulkLoop,
     Executor writer,
     Executor keeper,
@@ -26,4 +28,19 @@ public record World(
     Disk disk,
     RandomGenerator random,
     Metrics metrics,
-    Tuning tuning) {}
+    Tuning tuning) {
+  /** One whose loop sends for itself. */
+  public World(
+      Loop loop,
+      Loop bulkLoop,
+      Executor writer,
+      Executor keeper,
+      Executor mover,
+      Rpc rpc,
+      Disk disk,
+      RandomGenerator random,
+      Metrics metrics,
+      Tuning tuning) {
+    this(loop, loop, bulkLoop, writer, keeper, mover, rpc, disk, random, metrics, tuning);
+  }
+}

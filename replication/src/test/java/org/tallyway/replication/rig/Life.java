@@ -68,6 +68,7 @@ public final class Life implements Replica.Listener {
     var world =
         new World(
             loop,
+            seat.role() == Role.LEDGER ? bulkLoop : loop,
             bulkLoop,
             writer,
             Worlds.worker(loop, quick),

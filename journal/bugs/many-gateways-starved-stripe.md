@@ -7,6 +7,7 @@
 **Cause.** Each gateway had an equal share of 36 places, but a lane works through seven gateways. The ledger lent places only from 37 gateways on, and only within that share.
 
 **Fix.** From eight gateways on, each may borrow six, which is what seven need. While the ledger is silent it keeps to its equal share.
+That alone gave 15.2 and 15.9 a second. The six were divided between two loops, and a lane's work seemed to come to one. Now any loop may use all six, and one run on a busy machine gave 20.4.
 
 **Not taken.** Letting each borrow all 36. Seven gateways would claim 252 payments, and most would wait a second for a place and be released.
 

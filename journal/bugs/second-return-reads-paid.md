@@ -20,5 +20,7 @@ A return waits for its payment's late execution. An enquiry that finds both a se
 **Cost.** A new form of `Return`, used only after `upgrade finish`, one small record for each payment with such a word, and one more read for each whole return that a bank tells without a list.
 
 **Left.** A wage whose return is read before its settlement stays `rejected`, and does not become `returned`. Both mean unpaid. Where times are equal, or a later word is unclear, two reports that are read together still go to a person.
+Two limits of this family were only thought through. A reissue can still be fetched in the seconds between a late settlement and the log's review (K13). A gateway does not know when that review is done, and a pause of some seconds would be a guess. It needs the log to tell the ledger which facts it has reviewed, and a hand-over to wait for that.
+And `fetch` without `--send` still serves the old loop, which can send a file twice (K15). An option to allow it would be copied into that very loop.
 
 **Tests.** `ReportOrderTest` reads 200 random stories in random orders, with words that overtake each other. `ReturnsTest.aBanksLastTurnStandsInWhateverOrderItsWordsCome` does so at the ledger.

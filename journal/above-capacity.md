@@ -29,6 +29,10 @@ A fault and an overload both leave a long queue. Only the second keeps growing w
 After the grace the ceiling is one second of work above the queue, and follows it down. A backlog that drains, however slowly, never meets it. A queue that presses against it has the ceiling sink to 3 s of work, over some seconds.
 So a false alarm costs a part of the load, and not every cash-out until a long backlog has gone.
 
+**That alone was too patient with a flood.** On three starved cores, a cold lane that paid 2,900 a second was offered 12,000. It refused nothing for 14 s, and cash-outs waited up to 47 s.
+So the grace also ends once the queue has grown by 8 s of what the lane carried while it was calm, and a ceiling that is met falls at once to 10 s of work. A fault cannot do the first in under 8 s, since it brings no more than the usual load.
+A client that has never seen its lane calm cannot tell a flood from a cold start, and gives the whole grace.
+
 Only a new call is refused, and before anything is sent. The library's own repeats always have room. It cannot know that an engine has sent the same id in an earlier call, so `NotSent` speaks for one call, as it always did.
 
 Every run of a fault in the simulator's tests must now refuse nothing, since a refusal would hide its stall.
@@ -36,13 +40,16 @@ Every run of a fault in the simulator's tests must now refuse nothing, since a r
 ## Without it
 
 Over HTTP/1.1 a node already refused at once. Most HTTP/2 clients send a request's head at once, and queue only its body for the window. So the node can see that queue, and its age.
-It now answers 429 to a request whose body has not begun after 5 s, on a connection whose window is full. It has read nothing of it, so that is true, and costs little. The guide has always said to send it again.
+It now answers 429 to a request whose body has not come after 5 s, on a connection whose window is full. No handler has seen it, so that is true, and costs little. The guide has always said to send it again.
+
+On those cores, Node's client offered 16,000 a second. 10,707 requests heard 429, after 4.6 s typically and 6.6 at most, and none of the 9,000 ids that were looked up had been logged.
+**A wrong guess** was that a queued body has not begun. That client deals a small window out over many requests, and 749 of them hung for 30 s. So only a body of which 64 KiB has come is now spared.
 
 Opening the windows and refusing the excess at once was rejected. [Parsing and refusing](overload.md) once took 30% of the logs' time, and the order is lost.
 
 ## What is left
 
-- The first cash-outs of an overload wait longer than the rest: at twice the capacity, up to 11 s. That is the price of the grace.
+- The first cash-outs of an overload wait longer than the rest: at 1.4 times the capacity 4.3 s in the simulator, and in a flood up to about 13 s. That is the price of the grace.
 - A client that holds back heads too, or has no stream left, still hears only its own time limit.
 - An engine that repeats after a fixed 3 s still waits 8 to 11 s after an outage of 5 (K80). Only the order of first tries would cure that, and the lane cannot know it.
 - A file gets nothing while cash-outs are over capacity.

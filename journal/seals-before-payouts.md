@@ -43,3 +43,4 @@ In `SlowWritersTest` the replicas write 1,000 rows a second and are offered 3,00
 The first late seal finds about 3 s of load ahead of it. So a lane whose replicas all become eight times too slow at once can still miss a deadline, as can one whose disks stop.
 
 **Cost.** Cash-outs wait while all replicas but one are over 2 s behind. They used to be paid until the window's margin.
+A file flat out on 32 cores got 79,000, 83,000 and 93,000 a second, against 81,000 and 98,000 before. No log of the real day on separate machines said that payouts had waited.

@@ -56,7 +56,7 @@ final class RouteQueue {
       new PriorityQueue<>(
           Comparator.<Part<?, ?>>comparingLong(part -> part.delivery().place())
               .thenComparingLong(Part::serial));
-  private final Overload overload = new Overload();
+  private final Overload overload;
   private int items;
   private long serial;
   private long firstExpiry;
@@ -78,6 +78,7 @@ final class RouteQueue {
     this.priority = priority;
     this.emptied = emptied;
     loop = outbox.loop();
+    overload = new Overload(loop.nanoTime());
   }
 
   int items() {

@@ -180,9 +180,21 @@ class RouteQueueTest {
 
   @Test
   void anOutageAndAColdLeaderAndTheirLongBacklogRefuseNothing() {
+    refusedWhileOffered(9, 10, 3);
     assertThat(refusedWhileOffered(9, 0, 12)).isZero();
     assertThat(refusedWhileOffered(9, 3, 7)).isZero();
     assertThat(refusedWhileOffered(9, 10, 60)).isZero();
+  }
+
+  @Test
+  void aFloodOfManyTimesTheLanesCapacityHasNoTenSecondsOfGrace() {
+    refusedWhileOffered(9, 10, 3);
+
+    assertThat(refusedWhileOffered(50, 10, 4)).isPositive();
+    for (int second = 0; second < 20; second++) {
+      refusedWhileOffered(50, 10, 1);
+      assertThat(sender.pushedBackNanos()).isLessThan(Duration.ofSeconds(15).toNanos());
+    }
   }
 
   @Test

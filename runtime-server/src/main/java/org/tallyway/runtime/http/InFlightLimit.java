@@ -70,6 +70,7 @@ final class InFlightLimit implements InstantWindow {
   private long unavoidableNanos;
 
   private long pathStandsUntil;
+  private boolean reviewed;
 
   /** Whether any request has left. The first has waited for no other. */
   private volatile boolean anyLeft;
@@ -201,14 +202,17 @@ final class InFlightLimit implements InstantWindow {
     long meanBytes = byteMicros / (spanNanos / 1000);
     reviewedAt = now;
 
+    // One stay is reason enough to widen the window, but not to stop refusing those who have none.
+    boolean firstIsLate = !reviewed && stayNanos > targetNanos;
+    reviewed = true;
     learnUnavoidable(stayNanos, now);
     aimAt(queueNanos);
     long regainedBytes = judgeShrinking(stayNanos, passed, spanNanos, now);
-    late = stayNanos > targetNanos;
+    late = firstIsLate || stayNanos > targetNanos;
 
     double ratio = (double) targetNanos / stayNanos;
     double wanted = limitBytes * Math.clamp(Math.sqrt(ratio), MOST_SHRINKING, MOST_GROWTH);
-    if (!late) {
+    if (stayNanos <= targetNanos) {
       // This much has just been shown to pass within the target.
       wanted =
           Math.max(

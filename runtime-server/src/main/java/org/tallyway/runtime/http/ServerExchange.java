@@ -25,6 +25,9 @@ import org.tallyway.runtime.flow.Urgency;
 
 /** One request on a server: admitted on its headers, read within limits, then handled. */
 final class ServerExchange implements Exchange {
+  /** A client may deal a small window out over all of its requests, so that none gets far. */
+  private static final int LEAST_BYTES_UNDER_WAY = 64 << 10;
+
   /** What a request costs besides its body, so that empty ones are bounded too. */
   static final int OVERHEAD_BYTES = 1024;
 
@@ -107,10 +110,12 @@ final class ServerExchange implements Exchange {
     }
   }
 
-  /** For one whose caller has long had no window. Nothing of it has been read, so nothing done. */
+  /** For one whose caller has long had no window. Its handler has not run, so nothing is done. */
   void refuseIfBodyWaits() {
     RouteTable.Route found = route;
-    if (found != null && found.access() == Routes.Access.PAY && arriving.size() == 0) {
+    if (found != null
+        && found.access() == Routes.Access.PAY
+        && arriving.size() < LEAST_BYTES_UNDER_WAY) {
       write(Problem.overloaded().response());
     }
   }

@@ -83,6 +83,16 @@ class InFlightLimitTest {
     assertThat(run(60_000, 30_000, 130, 2).perSecond()).isGreaterThan(20_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {150, 250, 350})
+  void aLongFirstStayHasCallersWithoutAWindowRefused(int stayMs) {
+    limit.entered(200 << 10);
+    limit.entered(BYTES);
+    limit.left(BYTES, 0, stayMs * NANOS_IN_MILLI);
+
+    assertThat(limit.isExceeded(false)).isTrue();
+  }
+
   /** Its first requests are repeats, which do not go to the ledger. */
   @ParameterizedTest
   @CsvSource({"0, 130", "0, 250", "30, 200"})

@@ -212,6 +212,7 @@ class PushBackTest {
         assertThat(engine.isServed()).isTrue();
       }
       int queued = engine.start("POST", "/payouts", token);
+      engine.data(queued, new byte[10]);
 
       while (!engine.read().equals(new RawHttp2.Frame(Http2FrameTypes.HEADERS, queued))) {
         // Other frames are no answer.

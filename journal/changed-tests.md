@@ -429,3 +429,7 @@ These expected grants beside a board that was out of reach, which is [what paid 
 ## Stripe's places are lent from eight gateways on
 
 `StripeLimitsTest.aFewGatewaysShareTheTransfersThatMayBeOut` demanded that the shares of up to 36 gateways add up to 36 at most, which was the bug. It now covers up to seven. For more, `StripePlacesTest` counts the transfers that are really out, before the ledger's core.
+
+## `RespeltIdsTest` gives its twins their own amounts
+
+Three tests demanded a whole receipt for one payment under a second spelling, which is [the bug](bugs/twin-id-over-http-is-paid-again.md). Those rows now differ in amount. Their ids, workers, accounts, marks and assertions are the same.

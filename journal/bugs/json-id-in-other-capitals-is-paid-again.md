@@ -10,4 +10,4 @@
 
 **Cost.** One more request for each 250 lines, which asks every lane.
 
-**Test.** `TwinCheckTest`. `IdsThatComeAgainTest.anEnginesIdInOtherCapitalsIsNotPaidAgain` marks what is left.
+**Test.** `TwinCheckTest`. The same over HTTP has [its own entry](twin-id-over-http-is-paid-again.md).

@@ -95,7 +95,7 @@ class RespeltIdsTest {
     for (int run = 0; run < 2; run++) {
       assertThat(respelt(List.of("PayRun-7", "payRun–7"), "w")).hasSize(2);
     }
-    log(List.of("payrun-7", "PayRun-7"));
+    logOtherPayments(List.of("payrun-7", "PayRun-7"));
     assertThat(respelt(List.of("payrun-7", "PayRun-7", "payRun-7"), "w")).isEmpty();
     rig.assertSealsMatchReceipts();
   }
@@ -175,12 +175,12 @@ class RespeltIdsTest {
                   return id.toString();
                 })
             .toList();
-    log(ids);
+    logOtherPayments(ids);
     log(numbered("later-", 100));
 
     assertThat(respelt(List.of("xxxxxxxxxxxx", "xxxxxxxxxxx"), "w"))
         .containsExactly("xxxxxxxxxxxx");
-    log(ids);
+    logOtherPayments(ids);
     rig.assertSealsMatchReceipts();
   }
 
@@ -316,7 +316,7 @@ class RespeltIdsTest {
     var nowhere = Optional.of(new Spelling.Payee("no-such-bank", "A1"));
     assertThat(ask(capitals(RANDOM).stream().map(id -> new Spelling(id, "w", nowhere)).toList()))
         .isEqualTo(Respelt.NONE);
-    assertThat(rig.decide(Rig.decision(capitals(RANDOM).getFirst()))).isInstanceOf(Issued.class);
+    assertThat(rig.decide(Rig.decision(capitals(RANDOM).getFirst(), 1, 7))).isInstanceOf(Issued.class);
   }
 
   @Test
@@ -539,7 +539,16 @@ class RespeltIdsTest {
   }
 
   private void log(List<String> ids) {
-    assertThat(rig.clock.await(rig.send(rig.node(0), ids.stream().map(Rig::decision).toList())))
+    issue(ids.stream().map(Rig::decision).toList());
+  }
+
+  /** Each has its own amount, since a spelling that repeats a payment waits for a person. */
+  private void logOtherPayments(List<String> ids) {
+    issue(IntStream.range(0, ids.size()).mapToObj(i -> Rig.decision(ids.get(i), 1, 101 + i)).toList());
+  }
+
+  private void issue(List<Decision> rows) {
+    assertThat(rig.clock.await(rig.send(rig.node(0), rows)))
         .allMatch(Issued.class::isInstance);
     rig.run(3);
   }

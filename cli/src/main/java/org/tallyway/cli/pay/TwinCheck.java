@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.tallyway.client.engine.Outcome;
 import org.tallyway.client.log.DecisionResult;
@@ -22,6 +23,7 @@ import org.tallyway.client.log.DecisionResultJson;
 import org.tallyway.client.payout.BareIds;
 import org.tallyway.client.payout.IdMarks;
 import org.tallyway.client.payout.Payout;
+import org.tallyway.client.payout.PlainIds;
 import org.tallyway.client.payout.Respelt;
 import org.tallyway.client.payout.Spelling;
 import org.tallyway.protocol.decision.Decision;
@@ -206,8 +208,13 @@ final class TwinCheck {
     }
   }
 
+  /** A number's bare form keeps its leading zeros. */
   private static List<String> marksOf(Decision row) {
-    return IdMarks.ofPerson(row.id(), row.worker(), row.account());
+    return Stream.of(row.id(), PlainIds.of(row.id()))
+        .distinct()
+        .flatMap(id -> IdMarks.ofPerson(id, row.worker(), row.account()).stream())
+        .distinct()
+        .toList();
   }
 
   private static DecisionResult.Refused refusal(String id, @Nullable String twin) {

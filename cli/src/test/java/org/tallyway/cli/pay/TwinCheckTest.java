@@ -62,6 +62,18 @@ class TwinCheckTest {
     assertThat(refusalOf(check, twin)).contains("wk-3");
   }
 
+  @ParameterizedTest
+  @CsvSource({"007, 7", "7, 007", "07, 007"})
+  void aNumberWithOtherZerosInTheSameFileIsRefused(String first, String second) {
+    logAnswers.complete(true);
+    TwinCheck check = against(StandInLog.of());
+    Decision twin = row(second, "w1", "A1");
+    send(check, row(first, "w1", "A1"), twin).join();
+
+    assertThat(sent).containsExactly(first);
+    assertThat(refusalOf(check, twin)).contains("id_conflict");
+  }
+
   @Test
   void whileALaneIsDownOnlyIdsInTheirBareFormGo() {
     logAnswers.complete(true);

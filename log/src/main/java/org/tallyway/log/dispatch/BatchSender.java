@@ -26,9 +26,9 @@ import org.tallyway.log.clearing.ClearingCommand.Release;
 import org.tallyway.log.clearing.Stops;
 import org.tallyway.log.control.BatchRounds;
 import org.tallyway.log.link.Delivered;
-import org.tallyway.log.link.EarlierRefusals;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.PayoutWorld;
+import org.tallyway.log.link.RowsToHold;
 import org.tallyway.log.link.StoredReceipts;
 import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.decision.Decision;
@@ -46,8 +46,8 @@ final class BatchSender {
 
   /** A payout as the disk has it. One that is left to the backlog has nothing to pay. */
   private record Row(Optional<Payable> payable, Optional<Decision> decision, Release.Row release) {
-    Release.Row under(Stops stops, Calendar clock, boolean refusedEarlier) {
-      return refusedEarlier || decision.filter(its -> stops.cover(its, clock)).isPresent()
+    Release.Row under(Stops stops, Calendar clock, boolean held) {
+      return held || decision.filter(its -> stops.cover(its, clock)).isPresent()
           ? new Release.Row(release.slot(), release.bank(), Amount.STOPPED, release.inHand())
           : release;
     }
@@ -65,7 +65,7 @@ final class BatchSender {
   private final CurrentClearing clearing;
   private final OpenPayouts open;
   private final Notes notes;
-  private final EarlierRefusals refusals;
+  private final RowsToHold toHold;
 
   private final Map<String, Move> moving = new HashMap<>();
   private CompletableFuture<Boolean> roomMade = new CompletableFuture<>();
@@ -78,8 +78,8 @@ final class BatchSender {
       CurrentClearing clearing,
       OpenPayouts open,
       Notes notes,
-      EarlierRefusals refusals) {
-    this.refusals = refusals;
+      RowsToHold toHold) {
+    this.toHold = toHold;
     this.world = world;
     this.clearing = clearing;
     this.open = open;
@@ -161,17 +161,17 @@ final class BatchSender {
 
   /** Completes once there is room for the next step. */
   private CompletableFuture<?> release(BatchRounds.Due batch, List<Row> rows, Before before) {
-    return refusals
+    return toHold
         .among(rows.size(), i -> rows.get(i).decision)
         .thenCompose(
-            refused ->
-                refused
-                    .<CompletableFuture<?>>map(some -> release(batch, rows, before, some))
-                    .orElse(completedFuture(true)));
+            found ->
+                found.unknown().isEmpty()
+                    ? release(batch, rows, before, found.held()).thenApply(_ -> true)
+                    : completedFuture(true));
   }
 
   private CompletableFuture<?> release(
-      BatchRounds.Due batch, List<Row> rows, Before before, BitSet refusedEarlier) {
+      BatchRounds.Due batch, List<Row> rows, Before before, BitSet held) {
     var cipher = clearing.lane().amountCipher();
     if (rows.isEmpty() || cipher.isEmpty()) {
       return completedFuture(true);
@@ -180,8 +180,7 @@ final class BatchSender {
     List<Long> slots = rows.stream().map(row -> row.release.slot()).toList();
     List<Release.Row> judged =
         IntStream.range(0, rows.size())
-            .mapToObj(
-                i -> rows.get(i).under(before.stops, world.rules().clock(), refusedEarlier.get(i)))
+            .mapToObj(i -> rows.get(i).under(before.stops, world.rules().clock(), held.get(i)))
             .toList();
     var release = Release.of(before.steps, since, judged, cipher.get());
     // What a limit stops is dated by the book's time, which stands still on a quiet lane.

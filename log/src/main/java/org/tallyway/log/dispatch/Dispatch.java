@@ -8,9 +8,9 @@ import org.tallyway.client.brakes.Stop;
 import org.tallyway.log.brakes.CurrentClearing;
 import org.tallyway.log.lanes.Barring;
 import org.tallyway.log.link.AwaitedFacts;
-import org.tallyway.log.link.EarlierRefusals;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.PayoutWorld;
+import org.tallyway.log.link.RowsToHold;
 import org.tallyway.log.link.StoredBatches;
 import org.tallyway.log.refs.RefLookUp;
 import org.tallyway.log.state.Lane;
@@ -35,7 +35,7 @@ public record Dispatch(
       Notes notes,
       AwaitedFacts awaited,
       RefLookUp refs,
-      EarlierRefusals refusals,
+      RowsToHold toHold,
       IntSupplier bulkRoom,
       Metrics metrics) {
     Lane lane = barring.lane();
@@ -61,7 +61,7 @@ public record Dispatch(
           world.loop().execute(errands::beat);
         });
     var clearing = CurrentClearing.of(barring);
-    new BatchSender(world, clearing, open, notes, refusals).start();
+    new BatchSender(world, clearing, open, notes, toHold).start();
     new Canceller(world, lane).start(clearing);
     return new Dispatch(open, errands, sweep::notHeldBackBy);
   }

@@ -17,6 +17,7 @@ import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.link.EarlierRefusals;
 import org.tallyway.log.link.Gate;
 import org.tallyway.log.link.PayoutWorld;
+import org.tallyway.log.link.RowsToHold;
 import org.tallyway.log.query.LaneAnswers;
 import org.tallyway.log.refs.FirstReceipts;
 import org.tallyway.log.refs.RefLookUp;
@@ -56,6 +57,7 @@ public final class Front {
       RefLookUp refs,
       FirstReceipts firstReceipts,
       EarlierRefusals refusals,
+      RowsToHold toHold,
       OpenPayouts open) {}
 
   private final PayoutWorld world;
@@ -82,6 +84,7 @@ public final class Front {
             parts.earlier(),
             new Screening(parts.batches(), lower.refs().questions()),
             lower.refusals(),
+            lower.toHold(),
             new Sequencer(
                 lane,
                 lower.barring().keeper(),

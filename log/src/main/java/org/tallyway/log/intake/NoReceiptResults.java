@@ -147,6 +147,14 @@ final class NoReceiptResults {
         id, Delay.NO_LEADER, "The decision's lane has no leader just now.", SOON_MILLIS);
   }
 
+  static DecisionResult unchecked(String id) {
+    return new DecisionResult.Retry(
+        id,
+        Delay.NO_WINDOW,
+        "The log cannot yet read whether this payment came before, as under another spelling of its id.",
+        SOON_MILLIS);
+  }
+
   /** For the relay, which follows it. To a client it is a retry like any other. */
   static DecisionResult elsewhere(String id, int lane) {
     return new DecisionResult.Retry(id, Delay.NO_LEADER, ELSEWHERE.get(lane), SOON_MILLIS);

@@ -21,8 +21,10 @@ import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.lanes.WorkingLanes;
 import org.tallyway.log.link.AwaitedFacts;
 import org.tallyway.log.link.EarlierRefusals;
+import org.tallyway.log.link.HeldMarks;
 import org.tallyway.log.link.Notes;
 import org.tallyway.log.link.PayoutWorld;
+import org.tallyway.log.link.RowsToHold;
 import org.tallyway.log.query.Attention;
 import org.tallyway.log.query.FoundIds;
 import org.tallyway.log.query.HeldNames;
@@ -33,6 +35,8 @@ import org.tallyway.log.query.MarkingPass;
 import org.tallyway.log.query.MistypedIds;
 import org.tallyway.log.query.Questions;
 import org.tallyway.log.query.Respellings;
+import org.tallyway.log.query.TwinDesk;
+import org.tallyway.log.query.TwinPayouts;
 import org.tallyway.log.query.UnmarkedEntries;
 import org.tallyway.log.refs.EarlierFollowers;
 import org.tallyway.log.refs.FirstReceipts;
@@ -82,9 +86,13 @@ public final class Payouts {
             world.rules().clock(),
             leaders.loop());
     var fileRoom = new FileRoom(replicaLoop::nanoTime, lane.replica()::quorumDistance);
-    var refusals = new EarlierRefusals(lane, parts.earlier(), replicaLoop);
+    var marks = new HeldMarks(lane, parts.earlier());
+    var refusals = new EarlierRefusals(marks, replicaLoop);
+    var twins = new TwinDesk(marks, leaders.loop(), replicaLoop, world.readers());
+    RowsToHold toHold =
+        refusals.or(new TwinPayouts(marks, twins, questions, working, leaders.loop()));
     var dispatch =
-        Dispatch.start(world, barring, notes, awaited, refs, refusals, fileRoom::rows, metrics);
+        Dispatch.start(world, barring, notes, awaited, refs, toHold, fileRoom::rows, metrics);
     open = dispatch.open();
     forgotten = new ForgottenBatches(lane, world.loop());
     new BatchParking(world, lane, notes).serveOn(leaders);
@@ -102,6 +110,7 @@ public final class Payouts {
     KnownAccounts.serveOn(leaders, answers);
     accounts = new KnownAccounts(questions, working);
     HeldNames.serveOn(leaders, answers, lane);
+    twins.serveOn(leaders, answers);
     respellings =
         new Respellings(
             new HeldNames(questions, working, genesis),
@@ -120,7 +129,8 @@ public final class Payouts {
         "tallyway_log_payouts_in_hand",
         "Payouts on their way from this node to a bank.",
         open::size);
-    var lower = new Front.Lower(barring, leaders, answers, refs, firstReceipts, refusals, open);
+    var lower =
+        new Front.Lower(barring, leaders, answers, refs, firstReceipts, refusals, toHold, open);
     front = new Front(world, parts, lower, fileRoom, metrics);
   }
 

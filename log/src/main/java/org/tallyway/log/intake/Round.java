@@ -28,6 +28,7 @@ import org.tallyway.log.ids.Placement;
 import org.tallyway.log.lanes.EarlierLanes;
 import org.tallyway.log.link.EarlierRefusals;
 import org.tallyway.log.link.Gate;
+import org.tallyway.log.link.RowsToHold;
 import org.tallyway.log.state.Banks;
 import org.tallyway.log.state.Cession;
 import org.tallyway.log.state.Fate;
@@ -56,6 +57,7 @@ final class Round {
       EarlierLanes earlier,
       Screening screening,
       EarlierRefusals refusals,
+      RowsToHold toHold,
       Sequencer sequencer,
       Departures departures,
       Repeats repeats) {}
@@ -178,19 +180,34 @@ final class Round {
       return;
     }
     int[] places = placesOf(rows);
+    // A batch's rows are judged as they are released.
+    boolean direct = call.origin().batch().isEmpty();
     after(
-        world.refusals().among(places.length, i -> Optional.of(verdict(places[i]).spelt())),
-        // Without the key for amounts, the command could not say that a row must wait.
-        found ->
-            found
-                .filter(refused -> refused.isEmpty() || world.lane().amountCipher().isPresent())
-                .ifPresentOrElse(
-                    refused -> offer(store, rows, lookedUp, refused),
-                    () -> answer(rows, NoReceiptResults::noLeader)));
+        world
+            .toHold()
+            .among(direct ? places.length : 0, i -> Optional.of(verdict(places[i]).spelt())),
+        found -> {
+          // Without the key for amounts, the command could not say that a row must wait.
+          if (!found.held().isEmpty() && world.lane().amountCipher().isEmpty()) {
+            answer(rows, NoReceiptResults::noLeader);
+            return;
+          }
+          if (!found.unknown().isEmpty()) {
+            answer(
+                take(rows, row -> found.unknown().get(Arrays.binarySearch(places, row))),
+                world.lane().leadsWhole()
+                    ? NoReceiptResults::unchecked
+                    : NoReceiptResults::noLeader);
+          }
+          var held = new BitSet(0);
+          found.held().stream().forEach(i -> held.set(places[i]));
+          if (!rows.isEmpty()) {
+            offer(store, rows, lookedUp, held);
+          }
+        });
   }
 
-  /** {@code refusedEarlier} counts among the rows. */
-  private void offer(LaneStore store, BitSet rows, Moment lookedUp, BitSet refusedEarlier) {
+  private void offer(LaneStore store, BitSet rows, Moment lookedUp, BitSet held) {
     int[] places = placesOf(rows);
     var bytes = new Rows(places.length);
     Stops stops = world.lane().machine().map(machine -> machine.clearing().stops()).orElse(null);
@@ -201,8 +218,7 @@ final class Round {
 
     for (int row : places) {
       bytes.add(
-          refusedEarlier.get(bytes.size())
-                  || stops.cover(verdict(row).spelt(), world.gate().clock())
+          held.get(row) || stops.cover(verdict(row).spelt(), world.gate().clock())
               ? encrypted(row).asStopped()
               : encrypted(row));
     }

@@ -14,16 +14,12 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.tallyway.log.ids.IdKey;
-import org.tallyway.log.ids.IdState;
-import org.tallyway.log.ids.StoredIds;
 import org.tallyway.log.ids.Unmarked;
-import org.tallyway.log.lanes.EarlierLanes;
 import org.tallyway.log.state.BankTerms;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
 import org.tallyway.log.state.Terms;
-import org.tallyway.log.store.LaneStore;
 import org.tallyway.protocol.crypto.Hash;
 import org.tallyway.protocol.decision.Decision;
 import org.tallyway.protocol.wire.Bytes;
@@ -38,7 +34,7 @@ import org.tallyway.runtime.store.Settings;
  * another way since, so a repeat that later terms let in waits for a person
  * (journal/ids-that-come-again.md). Any thread that may read the disk can ask.
  */
-public final class EarlierRefusals {
+public final class EarlierRefusals implements RowsToHold {
   private static final String PREFIX = "refused/";
 
   /** Callers choose the names of unknown banks, so those share a bounded number of settings. */
@@ -73,21 +69,28 @@ public final class EarlierRefusals {
   private record Read(Terms from, Set<String> outdated) {}
 
   private final Lane lane;
-  private final EarlierLanes earlier;
+  private final HeldMarks held;
   private final Loop replicaLoop;
   private volatile Read read = new Read(Terms.NONE, Set.of());
 
-  public EarlierRefusals(Lane lane, EarlierLanes earlier, Loop replicaLoop) {
-    this.lane = lane;
-    this.earlier = earlier;
+  public EarlierRefusals(HeldMarks held, Loop replicaLoop) {
+    lane = held.lane();
+    this.held = held;
     this.replicaLoop = replicaLoop;
   }
 
-  /**
-   * The places of the rows that were refused so, or empty if this replica cannot tell. It never
-   * fails, and is complete on return unless a row's bank has changed its terms after a refusal.
-   */
-  public CompletableFuture<Optional<BitSet>> among(
+  /** It is complete on return unless a row's bank has changed its terms after a refusal. */
+  @Override
+  public CompletableFuture<Found> among(int count, IntFunction<Optional<Decision>> rows) {
+    return refusedAmong(count, rows)
+        .thenApply(
+            found ->
+                found
+                    .map(held -> new Found(held, new BitSet(0)))
+                    .orElseGet(() -> Found.allUnknown(count)));
+  }
+
+  private CompletableFuture<Optional<BitSet>> refusedAmong(
       int count, IntFunction<Optional<Decision>> rows) {
     LaneMachine machine = lane.machine().orElse(null);
     if (machine == null) {
@@ -105,7 +108,7 @@ public final class EarlierRefusals {
       return completedFuture(Optional.of(new BitSet(0)));
     }
     List<Integer> places = List.copyOf(sought.keySet());
-    return held(machine.store(), List.copyOf(sought.values()))
+    return held.among(List.copyOf(sought.values()))
         .thenApply(
             found ->
                 found.map(
@@ -129,7 +132,7 @@ public final class EarlierRefusals {
             .map(Under::asSetting)
             .reduce(Settings.NONE, Settings::with);
     List<Hash> marks = rows.stream().map(EarlierRefusals::markOf).distinct().toList();
-    return held(machine.store(), marks)
+    return held.among(marks)
         .thenComposeAsync(
             found -> {
               BitSet has = found.orElseGet(BitSet::new);
@@ -170,47 +173,6 @@ public final class EarlierRefusals {
       read = last;
     }
     return last.outdated();
-  }
-
-  private CompletableFuture<Optional<BitSet>> held(LaneStore store, List<Hash> marks) {
-    return earlier
-        .claimsOn(marks)
-        .thenCombine(
-            heldHere(store, marks.stream().map(IdKey::of).toList()),
-            (claims, own) ->
-                claims.flatMap(
-                    lanes ->
-                        own.map(
-                            found -> {
-                              IntStream.range(0, marks.size())
-                                  .filter(i -> lanes.get(i).isPresent())
-                                  .forEach(found::set);
-                              return found;
-                            })));
-  }
-
-  private static CompletableFuture<Optional<BitSet>> heldHere(LaneStore store, List<IdKey> marks) {
-    StoredIds ids = store.ids();
-    return ids.sift(marks, store.fetchers())
-        .thenCompose(
-            sifted -> {
-              List<Integer> suspects = sifted.suspects().stream().boxed().toList();
-              var found = new BitSet();
-              return suspects.isEmpty()
-                  ? completedFuture(Optional.of(found))
-                  : completedFuture(suspects.stream().map(marks::get).toList())
-                      .thenComposeAsync(
-                          keys -> ids.statesOf(keys, ids.completeBelow()), store.fetchers())
-                      .thenApply(
-                          read ->
-                              read.map(
-                                  states -> {
-                                    IntStream.range(0, states.size())
-                                        .filter(i -> states.get(i) != IdState.Unplaced.FREE)
-                                        .forEach(i -> found.set(suspects.get(i)));
-                                    return found;
-                                  }));
-            });
   }
 
   /**

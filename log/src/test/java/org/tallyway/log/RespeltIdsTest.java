@@ -316,7 +316,8 @@ class RespeltIdsTest {
     var nowhere = Optional.of(new Spelling.Payee("no-such-bank", "A1"));
     assertThat(ask(capitals(RANDOM).stream().map(id -> new Spelling(id, "w", nowhere)).toList()))
         .isEqualTo(Respelt.NONE);
-    assertThat(rig.decide(Rig.decision(capitals(RANDOM).getFirst(), 1, 7))).isInstanceOf(Issued.class);
+    assertThat(rig.decide(Rig.decision(capitals(RANDOM).getFirst(), 1, 7)))
+        .isInstanceOf(Issued.class);
   }
 
   @Test
@@ -544,12 +545,14 @@ class RespeltIdsTest {
 
   /** Each has its own amount, since a spelling that repeats a payment waits for a person. */
   private void logOtherPayments(List<String> ids) {
-    issue(IntStream.range(0, ids.size()).mapToObj(i -> Rig.decision(ids.get(i), 1, 101 + i)).toList());
+    issue(
+        IntStream.range(0, ids.size())
+            .mapToObj(i -> Rig.decision(ids.get(i), 1, 101 + i))
+            .toList());
   }
 
   private void issue(List<Decision> rows) {
-    assertThat(rig.clock.await(rig.send(rig.node(0), rows)))
-        .allMatch(Issued.class::isInstance);
+    assertThat(rig.clock.await(rig.send(rig.node(0), rows))).allMatch(Issued.class::isInstance);
     rig.run(3);
   }
 

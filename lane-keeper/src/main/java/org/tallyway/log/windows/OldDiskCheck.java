@@ -43,8 +43,6 @@ final class OldDiskCheck {
       "One replica is absent, so the others ask the ledger whether their disks lack any payment. Start that replica, or the gateways and the ledger.";
   private static final String UNHEARD =
       "The lane went on without one replica, and issues nothing until the ledger says that it lacks no payment. Start the gateways and the ledger, and give the log nodes keys/gateway.token.";
-  private static final String RISK =
-      "Lane %d went on without one replica, and may have forgotten payments from slot %d on%s. If it issues again, the repeat of a forgotten payout is paid again.";
   private static final String OLD_DISKS =
       "The ledger has a payment in slot %d, which no replica that answers has, so at least two of their disks are old. The lane waits for the absent replica: start it. `tallyway recover --force` would give up what it holds, and let those ids be paid again.";
   private static final String FORGOTTEN =
@@ -179,10 +177,13 @@ final class OldDiskCheck {
   }
 
   private String risk(Question open) {
-    return RISK.formatted(
-        lane.number(),
-        open.from(),
-        word.flatMap(Claims.Word::slot).map(", and has forgotten slot %d"::formatted).orElse(""));
+    return "Lane %d went on without one replica, and may have forgotten payments from slot %d on%s. If it issues again, the repeat of a forgotten payout is paid again."
+        .formatted(
+            lane.number(),
+            open.from(),
+            word.flatMap(Claims.Word::slot)
+                .map(", and has forgotten slot %d"::formatted)
+                .orElse(""));
   }
 
   private Doubt recorded() {

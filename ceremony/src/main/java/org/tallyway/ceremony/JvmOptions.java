@@ -21,8 +21,14 @@ public final class JvmOptions {
 
   private static final int PROCESSORS_FOR_ZGC_ALONE = 4;
 
-  /** Where a host has more gateways than this, each gets a small heap. */
+  /** Where a host has more gateways than this, each gets a smaller heap. */
   private static final int MOST_LARGE_GATEWAYS_ON_A_HOST = 16;
+
+  /**
+   * Only a few of many gateways are at work, and a {@link #SMALL} one fills at 5,000 payments a
+   * second. So on a host for gateways with this much for each, they get more (journal/the-calm.md).
+   */
+  private static final long BYTES_FOR_WORKING_GATEWAY = 896L << 20;
 
   /**
    * Nodes that share a host with this much memory for each collect less often, which gains a tenth
@@ -79,7 +85,7 @@ public final class JvmOptions {
                   ? pauseless(memory() >= AMPLE_BYTES ? "6g" : "2g")
                   : onPaymentPath(roomy ? "1500m" : "1g", roomy);
           case GATEWAY ->
-              alone ? pauseless("2g") : sharingGateway(Collections.frequency(onHost, role), roomy);
+              alone ? pauseless("2g") : sharingGateway(onHost, roomy, memory());
         };
     return "# Java options that `tallyway node` gives this node.\n" + options;
   }
@@ -95,8 +101,14 @@ public final class JvmOptions {
         + " -XX:+UseZGC -XX:-ZUncommit -Dtallyway.wholeHeap=true -XX:CICompilerCount=4\n";
   }
 
-  private static String sharingGateway(int onHost, boolean roomy) {
-    return onHost > MOST_LARGE_GATEWAYS_ON_A_HOST ? SMALL : onPaymentPath("2g", roomy);
+  static String sharingGateway(List<Role> onHost, boolean roomy, long memory) {
+    int gateways = Collections.frequency(onHost, Role.GATEWAY);
+    if (gateways <= MOST_LARGE_GATEWAYS_ON_A_HOST) {
+      return onPaymentPath("2g", roomy);
+    }
+    return gateways == onHost.size() && memory / gateways >= BYTES_FOR_WORKING_GATEWAY
+        ? onPaymentPath("700m", false)
+        : SMALL;
   }
 
   /** Every pause of these roles is a wait for some payment. */

@@ -84,8 +84,7 @@ public final class JvmOptions {
               alone
                   ? pauseless(memory() >= AMPLE_BYTES ? "6g" : "2g")
                   : onPaymentPath(roomy ? "1500m" : "1g", roomy);
-          case GATEWAY ->
-              alone ? pauseless("2g") : sharingGateway(onHost, roomy, memory());
+          case GATEWAY -> alone ? pauseless("2g") : sharingGateway(onHost, roomy, memory());
         };
     return "# Java options that `tallyway node` gives this node.\n" + options;
   }

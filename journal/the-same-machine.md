@@ -52,6 +52,11 @@ The new tenure is taken while the lane works. With the board out of reach it can
 
 Without identities every rebooted replica is a newcomer, which costs one command and one write to the board.
 
+## Followers that are still replaying
+
+A replica compared its record with the tenure only once it had applied its log, so the lane [waited for a majority's replay](a-cold-leaders-cores.md). Now the leader's census names the tenure, and a follower of that very leader compares its record with that. It is the value that its own replay would reach.
+Using the tenure in the follower's saved state needs no new field, but is wrong: the log may hold a later one, which this machine never had.
+
 ## The real day had never met the wait
 
 Its power cut killed the replicas and dropped their page cache, but left their restart marks in `/dev/shm`. So to the lane it was a crash of processes, which waits neither for a copy nor for every member. Earlier figures for that fault leave those waits out. It now hides the marks, and the plan says whether the machines have identities.

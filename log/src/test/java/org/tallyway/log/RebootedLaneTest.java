@@ -63,6 +63,43 @@ class RebootedLaneTest {
     assertThat(issuesSoonAfterRebooting(rig.nodes)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void followersThatAreStillApplyingTheirLogsVouchForTheLaneIfTheyCould(int declared) {
+    declare(IntStream.range(0, declared).toArray());
+    holdFollowersReplays(rig.nodes);
+
+    cutPower(rig.nodes, rig.nodes);
+    rig.run(0.5);
+    assertThat(issues()).isEqualTo(declared == 2);
+
+    rig.node(0).group.releaseReplays();
+    rig.run(13);
+    assertThat(issues()).isTrue();
+  }
+
+  /** Its followers' records name an earlier tenure than the one that its leader asks about. */
+  @Test
+  void aCopyGainsNothingByFollowersThatAreStillApplyingTheirLogs() {
+    declare(0, 1, 2);
+    Copy kind = Copy.ON_CLONES_WITH_RECORDS_OF_AN_EARLIER_TENURE;
+    List<Optional<Held>> records = recordsFor(kind);
+    rig.nodes.forEach(node -> node.reachesBoard = false);
+    List<RigNode> copy = rig.node(0).startCopyOfLane();
+    copy.forEach(RigNode::crash);
+    for (int i = 0; i < Rig.REPLICAS; i++) {
+      copy.get(i).tenureHeld = i == 0 ? rig.node(0).tenureHeld : records.get(i);
+      copy.get(i).start = startOf(kind, i, rig.node(i).start.orElseThrow());
+    }
+    holdFollowersReplays(copy);
+
+    assertCopyIssuesNothingForSeconds(copy);
+  }
+
+  private static void holdFollowersReplays(List<RigNode> lane) {
+    lane.subList(1, lane.size()).forEach(node -> node.group.holdReplay(node.name));
+  }
+
   /** It has missed the new tenure, so the lane needs another. The board is lost before that. */
   @ParameterizedTest
   @ValueSource(doubles = {0, 0.25, 0.5, 0.75})

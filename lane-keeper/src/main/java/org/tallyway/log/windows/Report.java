@@ -29,15 +29,22 @@ record Report(
     Optional<NewestCertificate> outlook,
     Optional<Long> unsureFrom)
     implements Wire {
-  /** The question that a report answers. */
-  record Ask(long sealsFrom, boolean wantsOutlook) implements Wire {
+  /**
+   * The question that a report answers.
+   *
+   * @param tenureNote from a leader that needs to know who held the lane's last tenure. Release
+   *     0.5.0 neither sends nor reads it.
+   */
+  record Ask(long sealsFrom, boolean wantsOutlook, Optional<Long> tenureNote) implements Wire {
     static Ask decode(Decoder in) {
-      return new Ask(in.number(), in.bool());
+      return new Ask(
+          in.number(), in.bool(), in.remaining() > 0 ? Optional.of(in.i64()) : Optional.empty());
     }
 
     @Override
     public void encode(Encoder out) {
       out.number(sealsFrom).bool(wantsOutlook);
+      tenureNote.ifPresent(out::i64);
     }
   }
 

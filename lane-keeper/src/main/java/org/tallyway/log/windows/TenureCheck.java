@@ -98,11 +98,8 @@ final class TenureCheck {
     if (wonAt != null && (wonAt.closed() != now.closed() || wonAt.pause() != now.pause())) {
       wonAt = null;
     }
-    // A copy that waits has neither worked nor held, so its restarts find no note.
     long note = machine.tenure().note();
-    heldTenure |= note != 0 && note == lane.replica().note();
-    // A reboot leaves no note, or clones with one identity would each count after a restart.
-    heldBeforeReboot |= note != 0 && reboot.shows(note);
+    recognise(note);
     if (heldTenure || heldBeforeReboot || recorded >= countsFrom) {
       countsFrom = 0;
       heldTenure |= hasWorked(machine);
@@ -111,6 +108,14 @@ final class TenureCheck {
       lane.replica().keepNote(note);
       reboot.keep(note);
     }
+  }
+
+  /** Takes the note of the tenure that this replica's group has committed last. */
+  void recognise(long note) {
+    // A copy that waits has neither worked nor held, so its restarts find no note.
+    heldTenure |= note != 0 && note == lane.replica().note();
+    // A reboot leaves no note, or clones with one identity would each count after a restart.
+    heldBeforeReboot |= note != 0 && reboot.shows(note);
   }
 
   /** Whether a window has reached its margin, so that waiting longer risks the bond. */

@@ -340,7 +340,13 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
   private void askPeers() {
     askedAtNanos = loop.nanoTime();
     long sealed = outlook().map(seen -> firstUnsealed(seen.status())).orElse(0L);
-    peers.ask(new Report.Ask(sealed, ownOutlook().filter(NewestCertificate::fresh).isEmpty()));
+    Optional<Long> note =
+        lane.machine()
+            .filter(_ -> lane.replica().leading() && SameRelease.isFinished())
+            .filter(machine -> !tenureCheck.hasWorked(machine))
+            .map(machine -> machine.tenure().note());
+    peers.ask(
+        new Report.Ask(sealed, ownOutlook().filter(NewestCertificate::fresh).isEmpty(), note));
   }
 
   private void heardFromPeer() {
@@ -490,6 +496,10 @@ public final class WindowKeeper implements Lane.Guard, AutoCloseable {
     Report.Ask ask = Decoder.parse(request.body(), Report.Ask::decode);
     // A replica that has just caught up must not pass for an heir, nor hide that it is one.
     lane.machine().ifPresent(machine -> tenureCheck.observe(machine, recordedTenure()));
+    // One that is still applying its log would come to its leader's tenure, seconds later.
+    if (lane.machine().isEmpty() && lane.replica().leader().equals(Optional.of(request.caller()))) {
+      ask.tenureNote().ifPresent(tenureCheck::recognise);
+    }
     List<Seal> seals =
         lane.machine().map(machine -> machine.store().seals(ask.sealsFrom())).orElse(List.of());
     Optional<NewestCertificate> outlook = ask.wantsOutlook() ? ownOutlook() : Optional.empty();

@@ -33,6 +33,7 @@ public final class MemoryGroup {
   private final Map<String, Seat<?>> seats = new LinkedHashMap<>();
   private final Set<String> voters = new LinkedHashSet<>();
   private final Set<String> outsiders = new LinkedHashSet<>();
+  private final Set<String> slowToReplay = new LinkedHashSet<>();
   private final Map<String, Optional<String>> unfit = new LinkedHashMap<>();
   private final Map<String, Optional<String>> holds = new LinkedHashMap<>();
   private final Map<String, Long> notes = new LinkedHashMap<>();
@@ -78,6 +79,16 @@ public final class MemoryGroup {
   /** A seat opened under this name gets no log, like a node that is not yet a member. */
   public void keepOut(String name) {
     outsiders.add(name);
+  }
+
+  /** A seat that is opened under this name knows its leader, and applies nothing until released. */
+  public void holdReplay(String name) {
+    slowToReplay.add(name);
+  }
+
+  public void releaseReplays() {
+    slowToReplay.clear();
+    loop.execute(() -> List.copyOf(seats.values()).forEach(Seat::catchUp));
   }
 
   /** Clears what the node's machine kept in memory. */
@@ -247,6 +258,9 @@ public final class MemoryGroup {
     }
 
     void catchUp() {
+      if (replaying && slowToReplay.contains(name)) {
+        return;
+      }
       while (serving && applied < log.size() && isPrepared()) {
         byte[] command = log.get(Math.toIntExact(applied++));
         R result = machine.apply(applied, command);

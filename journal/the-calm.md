@@ -7,17 +7,19 @@
 ## Where the wait was
 
 These are 900 random cash-outs of the [traced real day](tracing-single-payouts.md), at 20,000 a second beside a file of 35,000, in two lanes on 41 machines. Those that were sent to a second gateway are left out.
-Each column is one run, and a p99 rests on nine cash-outs. The second run has the first two changes below, and also [marks that overlap](marks-that-overlap.md) and a steady team of gateways.
+Each column is one run, and a p99 rests on nine cash-outs. The second has the first two changes below, and also [marks that overlap](marks-that-overlap.md) and a steady team of gateways. The third adds the ledger's shorter tasks, beside changes to other roles.
 
-| ms: typical; slowest 1% | Before | After | Floor |
-| --- | --- | --- | --- |
-| From the door until logged | 37; 65 | 33; 59 | 31 |
-| To the gateway | 8; 204 | 6; 55 | 1 |
-| From the claim until the grant | 109; **607** | 84; 167 | 62 |
-| Of that, the ledger's commit | 37; **256**, at most 696 | 32; 70, at most 144 | 31 |
-| To the bank and back | 17; 163 | 10; 54 | 1 |
-| In all | 183; 717 | 144; 256 | 93 |
-| All cash-outs, by the generators | 192; 1,088, at most 4,570 | 152; 272, at most 490 | |
+| ms: typical; slowest 1% | Before | Second | Third | Floor |
+| --- | --- | --- | --- | --- |
+| From the door until logged | 37; 65 | 33; 59 | 43; **159** | 31 |
+| To the gateway | 8; 204 | 6; 55 | 2; 49 | 1 |
+| From the claim until the grant | 109; **607** | 84; 167 | 75; 141 | 62 |
+| Of that, the ledger's commit | 37; **256**, at most 696 | 32; 70, at most 144 | 35; 53, at most 92 | 31 |
+| To the bank and back | 17; 163 | 10; 54 | 9; 51 | 1 |
+| In all | 183; 717 | 144; 256 | 158; 398 | 93 |
+| All cash-outs, by the generators | 192; 1,088, at most 4,570 | 152; 272, at most 490 | 152; 384, at most 660 | |
+
+**The third run's tail is worse.** One lane's leader had a slower machine, with 1.7 of its 8 cores idle and no loop over half busy. Its cash-outs took 206 and 416 ms, and the other lane's 134 and 225.
 
 ## Wrong guesses
 
@@ -89,7 +91,7 @@ It has cost [13% more than in 0.4.0](one-machine-at-0.5.0.md), and **none of tha
 
 | Miss | Why |
 | --- | --- |
-| Typical: 144 ms against 93 | About 11 ms are timers, and the rest is ten short hops through the machines' tunnels, with their turns on loops that are half busy. |
-| The slowest 1%: 256 to 272 against 200 | The gateways' pauses; the ledger's saves, which its followers make at the same moment; and 2% of cash-outs that went through a distant gateway, of which the reserves explain a quarter. |
+| Typical: 152 ms against 93 | About 11 ms are timers, and the rest is ten short hops through the machines' tunnels, with their turns on loops that are half busy. |
+| The slowest 1%: 272 to 384 against 200 | A lane's leader with little to spare; the gateways' pauses; and the ledger's saves. In the second run, 2% of cash-outs also went through a distant gateway, of which the reserves explain a quarter. |
 
-The ledger's loop will fill first. A second shard halves its load.
+The ledger's loop is still 0.56 busy, and will fill first. A second shard should halve its load. None of this was timed on one machine's short day.

@@ -50,6 +50,7 @@ The worst cash-out on separate machines spent its 1.56 s so:
 | 190 | the first try, and the answer | |
 
 In the simulator at 80% of capacity, the successor's cold code alone is the limit, and none of this helps: 3.1 s, as before.
+Across sites at measured prices, the takeover itself stalls for 0.9 s. The test's 1.2 to 1.8 s come when the file is back, whose room the simulator counts 20 times too loosely.
 
 ## What was not done
 

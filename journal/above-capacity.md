@@ -33,6 +33,10 @@ So a false alarm costs a part of the load, and not every cash-out until a long b
 So the grace also ends once the queue has grown by 8 s of what the lane carried while it was calm, and a ceiling that is met falls at once to 10 s of work. A fault cannot do the first in under 8 s, since it brings no more than the usual load.
 A client that has never seen its lane calm cannot tell a flood from a cold start, and gives the whole grace.
 
+**And it was too quick with a slow lane.** The simulator's leader stays cold for about 25 s after a power cut. With the load left on, 42% of the cash-outs were refused. Its tests stop the load before that.
+So a load that the lane has carried before has 30 s of grace, and its ceiling only sinks slowly. That run then refused nothing.
+A load counts as carried only after two calm spans of 2 s. With one of 1 s, the window took in the start of an overload, which then passed for the usual load.
+
 Only a new call is refused, and before anything is sent. The library's own repeats always have room. It cannot know that an engine has sent the same id in an earlier call, so `NotSent` speaks for one call, as it always did.
 
 Every run of a fault in the simulator's tests must now refuse nothing, since a refusal would hide its stall.

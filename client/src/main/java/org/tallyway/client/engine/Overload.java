@@ -11,8 +11,13 @@ import java.time.Duration;
 final class Overload {
   private static final long STEP_NANOS = Duration.ofMillis(500).toNanos();
 
-  /** A queue may grow for 10 s in which the lane works. A cold leader is slow for half of that. */
+  /** A queue may grow for 10 s in which the lane works. */
   private static final int STEPS_OF_GRACE = 20;
+
+  /** Or for 30 s, if the lane has carried this load and is only slower, as a cold leader is. */
+  private static final int STEPS_OF_GRACE_AT_USUAL_LOAD = 60;
+
+  private static final double USUAL_LOAD = 1.2;
 
   /**
    * The grace ends sooner once it has grown by 8 s of the most that the lane is known to carry. A
@@ -20,10 +25,10 @@ final class Overload {
    */
   private static final int STEPS_OF_GROWTH = 16;
 
-  /** A ceiling that is pressed against falls at once to 10 s of the lane's work. */
+  /** In a flood, a ceiling that is pressed against falls at once to 10 s of the lane's work. */
   private static final int STEPS_IN_HIGHEST = 20;
 
-  private static final long CALM_SPAN_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long CALM_SPAN_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** The ceiling is never under 3 s of the lane's work. */
   private static final int STEPS_IN_LOWEST = 6;
@@ -46,6 +51,9 @@ final class Overload {
   /** The same for a usual step. */
   private double pace;
 
+  /** The new items of a usual step, before any was refused. */
+  private double offered;
+
   private double ceiling = NONE;
 
   /** By how much the queue has grown in steps in which the lane worked. */
@@ -56,6 +64,7 @@ final class Overload {
   /** What has left in a step while the queue kept emptying. It is 0 until that has been seen. */
   private double carried;
 
+  private double inLastSpan;
   private long spanBegan;
   private long leftInSpan;
 
@@ -66,7 +75,10 @@ final class Overload {
   /** The queue has been empty until now. */
   void begin(long now) {
     if (now - spanBegan >= CALM_SPAN_NANOS) {
-      carried = Math.max(PACE_KEPT * carried, (double) leftInSpan * STEP_NANOS / (now - spanBegan));
+      // Two spans must show it, since a window takes in the start of an overload too.
+      double inStep = (double) leftInSpan * STEP_NANOS / (now - spanBegan);
+      carried = Math.max(PACE_KEPT * carried, Math.min(inLastSpan, inStep));
+      inLastSpan = inStep;
       spanBegan = now;
       leftInSpan = 0;
     }
@@ -99,24 +111,35 @@ final class Overload {
     if (now - stepBegan < STEP_NANOS) {
       return;
     }
+    double share = (double) STEP_NANOS / (now - stepBegan);
     // A lane that stands still has a fault, and no pace.
     if (left > 0) {
-      double inStep = (double) left * STEP_NANOS / (now - stepBegan);
-      pace = steps++ == 0 ? inStep : PACE_KEPT * pace + (1 - PACE_KEPT) * inStep;
       // The step that ends a standstill may hold most of that too.
-      growth += steps > 1 ? waiting - waitingBefore : 0;
-      if (carried > 0 && growth > STEPS_OF_GROWTH * Math.max(carried, pace)) {
-        steps = Math.max(steps, STEPS_OF_GRACE);
-      }
-      if (steps >= STEPS_OF_GRACE) {
-        double lower = pressed ? Math.min(ceiling - pace / 2, STEPS_IN_HIGHEST * pace) : ceiling;
-        ceiling =
-            Math.max(STEPS_IN_LOWEST * pace, Math.min(lower, waiting + STEPS_OF_SLACK * pace));
-      }
+      int grown = steps == 0 ? 0 : waiting - waitingBefore;
+      growth += grown;
+      pace = usual(pace, left * share);
+      offered = ceiling == NONE ? usual(offered, (left + grown) * share) : offered;
+      steps++;
+      moveCeiling(waiting);
     }
     stepBegan = now;
     waitingBefore = waiting;
     left = 0;
     pressed = false;
+  }
+
+  private double usual(double before, double now) {
+    return steps == 0 ? now : PACE_KEPT * before + (1 - PACE_KEPT) * now;
+  }
+
+  private void moveCeiling(int waiting) {
+    boolean flood = offered > USUAL_LOAD * carried;
+    if (ceiling != NONE
+        || steps >= (flood ? STEPS_OF_GRACE : STEPS_OF_GRACE_AT_USUAL_LOAD)
+        || (carried > 0 && growth > STEPS_OF_GROWTH * Math.max(carried, pace))) {
+      double highest = flood ? STEPS_IN_HIGHEST * pace : NONE;
+      double lower = pressed ? Math.min(ceiling - pace / 2, highest) : ceiling;
+      ceiling = Math.max(STEPS_IN_LOWEST * pace, Math.min(lower, waiting + STEPS_OF_SLACK * pace));
+    }
   }
 }

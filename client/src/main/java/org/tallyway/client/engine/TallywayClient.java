@@ -108,10 +108,10 @@ public final class TallywayClient implements AutoCloseable {
    * at once as {@link Outcome.NotSent}, so under lasting overload the others wait only as long as
    * the lane takes for this many.
    *
-   * <p>By default a queue is bounded only once it has grown for 10 s, and then to 3 s of the lane's
-   * work. This replaces that. A fixed bound also refuses part of a fault's backlog, which would
-   * have been paid seconds later. Set it if a worker would rather be told to try again than wait.
-   * See journal/above-capacity.md.
+   * <p>By default a queue is bounded only once it has grown for 10 s or so, and then to 3 s of the
+   * lane's work. This replaces that. A fixed bound also refuses part of a fault's backlog, which
+   * would have been paid seconds later. Set it if a worker would rather be told to try again than
+   * wait. See journal/above-capacity.md.
    */
   public void limitWaitingCashOuts(int most) {
     if (most < 1) {

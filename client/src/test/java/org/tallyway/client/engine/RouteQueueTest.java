@@ -180,7 +180,7 @@ class RouteQueueTest {
 
   @Test
   void anOutageAndAColdLeaderAndTheirLongBacklogRefuseNothing() {
-    refusedWhileOffered(9, 10, 3);
+    refusedWhileOffered(9, 10, 5);
     assertThat(refusedWhileOffered(9, 0, 12)).isZero();
     assertThat(refusedWhileOffered(9, 3, 7)).isZero();
     assertThat(refusedWhileOffered(9, 10, 60)).isZero();
@@ -188,13 +188,23 @@ class RouteQueueTest {
 
   @Test
   void aFloodOfManyTimesTheLanesCapacityHasNoTenSecondsOfGrace() {
-    refusedWhileOffered(9, 10, 3);
+    refusedWhileOffered(9, 10, 5);
 
     assertThat(refusedWhileOffered(50, 10, 4)).isPositive();
     for (int second = 0; second < 20; second++) {
       refusedWhileOffered(50, 10, 1);
       assertThat(sender.pushedBackNanos()).isLessThan(Duration.ofSeconds(15).toNanos());
     }
+  }
+
+  @Test
+  void aLaneThatHasCarriedTheLoadMayBeSlowForLongerButNotForEver() {
+    refusedWhileOffered(9, 10, 5);
+    refusedWhileOffered(9, 0, 15);
+
+    assertThat(refusedWhileOffered(9, 7, 28)).isZero();
+    assertThat(refusedWhileOffered(9, 7, 70)).isPositive();
+    assertThat(sender.pushedBackNanos()).isLessThan(Duration.ofSeconds(5).toNanos());
   }
 
   @Test

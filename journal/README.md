@@ -165,6 +165,7 @@ These replace the paths of one-call, plain-payouts and whole-batches.
 | [lending-stripes-places](lending-stripes-places.md) | The ledger lends Stripe's places to any number of gateways. |
 | [lending-a-banks-rate](lending-a-banks-rate.md) | The few gateways at work borrow a bank's rate limit. |
 | [idle-gateways](idle-gateways.md) | Idle gateways doze; what a payment costs at a gateway and at the ledger. |
+| [a-cut-site](a-cut-site.md) | What a cash-out waits for when its gateway is lost, why work wandered over all gateways, and the healing. |
 | [warm-reserves](warm-reserves.md) | Gateways that the work would move to get a few real rows; and what else a cut site cost. |
 
 ## An old log

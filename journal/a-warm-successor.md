@@ -46,7 +46,7 @@ It has a cost. A load that began while the followers were practising on the same
 ## What stands in the way
 
 The rest of the gap was not traced. A new leader's process was busy on about five cores for 3 s, so compiling is the first suspect: code that was optimised for the practice's branches must be compiled again for the real ones.
-Its door and its connections to the engine and the gateways also start small. A profile of a takeover, by thread, would tell these apart.
+Its door and its connections to the engine and the gateways also start small. [A profile of a takeover](a-cold-leaders-cores.md#a-takeover) later showed that compiling is not the cause.
 
 The ledger and the gateways keep their warm-ups. The ledger's already runs its real machine in a real group. The gateway's is still an imitation.
 

@@ -26,4 +26,4 @@ The note is a file of its own, which 0.5.0 ignores. A group in one site writes n
 In `RestartPlacementTest`, the home site opens its state 0.7 s after the others. Without the note a far replica won in six seeds of six, and with it in none.
 A home site that takes 10 s delays the election by 1 s.
 
-On separate machines, the first leader was near in 16 elections of 16, with cuts 35 s apart or more. In the one run before, a far one led for 1.7 s and logged 40 payouts.
+On separate machines, the first leader was near in 16 elections of 16, with cuts 35 s apart or more. In later runs a near winner with a long replay [handed over to a far replica](a-cold-leaders-cores.md#what-else-was-tried), which then kept the lead for 21 s. In the one run before, a far one led for 1.7 s and logged 40 payouts.

@@ -34,7 +34,7 @@ A new leader was the most exposed: it wrote no note until it had dialled the boa
 Two changes keep single faults cheap under that rule:
 
 - **A new leader writes notes before it has read the block.** Each note repeats whether the block says that notes count. Until the read, it replaces only notes of its own generation, since the block may void a resumption. With the board's leader silent, its first grant takes under 100 ms in the rig, where the stand-in took 300.
-- **A leader that four nodes have not answered for 1 s** hands over to a replica that reaches the board. It had waited 5 s, and paid on its lease meanwhile.
+- **A leader that four nodes have not answered for 1 s** hands over to a replica that reaches the board. It had waited 5 s, and paid on its lease meanwhile. On a starved machine this was once seen to move a lead needlessly.
 
 ## Cost
 

@@ -129,6 +129,8 @@ The measured prices leave a follower's own work warm. At first they applied to o
 | Frozen leader across sites, beside a file | 1 | under 1 | **1.4** |
 | Cut site, the same | 2 | 1.4 to 1.7 | 1.6 |
 
+After the changes of 0.6.0 the four that lose a leader gave 3.2, 4.7, 1.8 and 1.9 s. They show few of those changes, since [limits in rows are not scaled](a-new-leaders-first-second.md).
+
 ## Wrong guesses
 
 - **One price for all bytes.** At 65 ns, a receipt in JSON cost half a first try at each end. A stop of 5 s at half load then took 50 s and seven elections, against 8 s on real processes. Raft's bytes now carry the price of a new row.

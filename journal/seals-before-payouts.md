@@ -38,6 +38,17 @@ The first version counted them. After a power cut, followers replay for up to 2.
 
 In `SlowWritersTest` the replicas write 1,000 rows a second and are offered 3,000. Before, the lane missed a deadline, whether all were slow or only the followers. Now every seal comes within 15 s of its reservation, and the writers stay busy.
 
+## On real processes
+
+A new cluster with three replicas had three cores, beside three busy loops. The log's writers and sealers were set to `nice` 12, and 6,000 payouts a second were offered for 40 s. Each build ran once, on a busy host.
+
+| | Least time left for a seal, s | The bond | Paid within the generator's 15 s, a second |
+| --- | --- | --- | --- |
+| 0.5.0 | none | **lost,** with two convictions | 666 |
+| With `SealRoom` | 21.8 | whole | 137 |
+
+Why it paid a fifth as much was not traced. Rows that wait at the door use up the generator's patience, and the old build had logged more than it could seal.
+
 ## What is left
 
 The first late seal finds about 3 s of load ahead of it. So a lane whose replicas all become eight times too slow at once can still miss a deadline, as can one whose disks stop.

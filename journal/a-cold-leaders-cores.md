@@ -74,24 +74,24 @@ Ten power cuts followed, 33 s apart, with every change above. These are lane 0's
 
 **The guess was that practice would move the compiling before the election, and it gained nothing.** It has under 2 s, on cores that are full already.
 
-The last four cuts followed saves after 16 MiB, and not 32. The replicas then had 185 entries to replay on average, against 360, which is worth about 0.4 s. It was not kept: it misses the goal too, and its cost to the calm's tail was not measured.
+The last four cuts followed saves after 16 MiB, and not 32. The replicas then had 185 entries to replay on average, against 340, which is worth about 0.4 s. It was not kept: it misses the goal too, and its cost to the calm's tail was not measured.
 
 Lane 1's two near machines were at times two or three times slower, though Linux showed almost no stolen time. In five cuts the winner handed over to a far replica, once although its neighbour had been serving for 0.3 s. Those cuts stalled for 8.7 to 9.7 s, but for one that met an earlier backlog.
 **In two cuts a slow machine kept the lead, and the stalls were 19 and 27 s.** It logged 6,000 to 15,000 a second on full cores, and the engine refused 128,000 cash-outs as overloaded. A [busy leader stays](a-busy-leader-stays.md) unless its host is seen to withhold time, and nothing compares the machines' speeds.
 
 ## What stands in the way
 
-The goal is 5 s from the launch, and the floor 2.5. On a sound machine with a usual replay it now takes 6.5 to 7.5.
+The goal is 5 s from the launch, and the floor 2.5. It took 6.4 in the real day's run, and 7.7 to 9.5 in seven of the ten cuts above. These parts are from a sound machine.
 
 | Seconds | Floor | Why |
 | --- | --- | --- |
-| 1.7 to an open state | 1.0 | About 7,000 classes are linked and run in the interpreter. No one step is over 0.2 s. ZGC cannot use Java 25's linked cache. |
+| 1.7 to an open state | 1.0 | About 7,000 classes are linked and run in the interpreter. ZGC cannot use Java 25's linked cache. |
 | 0.8 to a leader, and up to 2 more for its replay | 0.7 | The roll call waits for the slowest of five. The replay reads one count from a cold disk for each row. |
 | 1.7 until the repeats are through, and the tenure won beside them | 0.4 | 12,000 repeats meet the interpreter, while the compilers take 2 cores. The door starts at 128 KiB. |
 | 0.5 to 1 while the rate passes the offer | 0 | The same. |
 | 1.3 of the slowest cash-out's own way | 0.4 | It was at its bank for about 0.6 s before the cut, and its repeat takes 0.5 on cold code. |
 
-Over half of that is Java's compiling, and the quick compiler alone shows that 2 s of it could go. A Java that keeps compiled code in its cache, for ZGC too, is the cure in sight.
+Cold code is in every row, and the quick compiler alone took about 2 s off. A Java that keeps compiled code in its cache, for ZGC too, is the cure in sight.
 
 ## Java's settings
 

@@ -794,3 +794,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [one-request-at-once-was-two](one-request-at-once-was-two.md) | A gateway exceeded a low `requests_at_once` |
 | [cents-under-amount-were-paid](cents-under-amount-were-paid.md) | Cents under `amount` were paid a hundred times over |
 | [restored-board-convicts-old-receipts](restored-board-convicts-old-receipts.md) | A restored board convicts the honest receipts that it forgot |
+| [silent-log-denies-a-claw-back](silent-log-denies-a-claw-back.md) | Beside a silent log, a claw-back that Stripe made could be ruled out |
+| [one-odd-row-let-cents-be-paid](one-odd-row-let-cents-be-paid.md) | One blank amount switched off the check for cents |

@@ -57,8 +57,8 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
       Stream.concat(Stream.of("id", "worker", ACCOUNT, "payee_name", "ref"), DETAILS.stream())
           .toList();
 
-  /** Data frames write a whole number with one zero after the point. */
-  private static final Pattern WHOLE_NUMBER = Pattern.compile("[0-9]+(\\.0)?");
+  /** Not a group of thousands, nor the one zero that data frames write after a whole number. */
+  private static final Pattern DECIMALS = Pattern.compile("[.,](?:[0-9]{2}|[1-9])(?![0-9])");
 
   /** Columns that a command reads beside a decision's own. */
   interface Beside {
@@ -188,7 +188,7 @@ final class DecisionTable implements Rows<Decision>, AutoCloseable {
       hasOnlyWholeAmounts =
           hasOnlyWholeAmounts
               && row.cell(AMOUNT_MINOR).isBlank()
-              && WHOLE_NUMBER.matcher(row.cell(AMOUNT).strip()).matches();
+              && !DECIMALS.matcher(row.cell(AMOUNT)).find();
       twins.add(
           row.line(),
           row.cell("id").strip(),

@@ -78,7 +78,8 @@ record UnitCheck(Function<Decision, List<Decision>> history) {
             .<Row.Send<Decision>>mapMulti(
                 (row, keep) -> {
                   if (row.orElseThrow() instanceof Row.Send<Decision> send
-                      && send.item().kind() == Kind.PAY) {
+                      && send.item().kind() == Kind.PAY
+                      && Decision.decimalsOf(send.item().currency()) > 0) {
                     keep.accept(send);
                   }
                 })

@@ -251,9 +251,38 @@ class TableDoubtsTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'', EUR, true",
+    "-12550, EUR, true",
+    "n/a, EUR, true",
+    "1.50, EUR, false",
+    "12550, JPY, false"
+  })
+  void onlyDecimalsOrACurrencyWithoutThemRuleOutCents(String odd, String currency, boolean refused)
+      throws IOException {
+    String text =
+        IntStream.range(0, 9)
+            .mapToObj(
+                n ->
+                    "wk-%s,w,pay,%s,%s,bank-0,A%1$s\n"
+                        .formatted(n, n == 4 ? odd : "12550", currency))
+            .collect(Collectors.joining("", HEADER + "\n", ""));
+    var check = new UnitCheck(row -> List.of(earlier(row, 100)));
+
+    try (var table = table(text)) {
+      if (refused) {
+        assertThatThrownBy(() -> check.require(table)).hasMessageContaining("may count cents");
+      } else {
+        check.require(table);
+        assertThat(sent(table)).hasSize(9);
+      }
+    }
+  }
+
   private static Decision earlier(Decision row, long minor) {
     return Decision.of(
-        "old", "w", Kind.PAY, minor, "EUR", row.bank(), row.account(), null, null, null);
+        "old", "w", Kind.PAY, minor, row.currency(), row.bank(), row.account(), null, null, null);
   }
 
   private List<Decision> decisions(String text, String... options) throws IOException {

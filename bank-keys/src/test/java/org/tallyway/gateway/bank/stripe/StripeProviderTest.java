@@ -1,6 +1,7 @@
 package org.tallyway.gateway.bank.stripe;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -376,7 +377,26 @@ class StripeProviderTest {
     assertThat(enquireAboutClawBack(made)).isEqualTo(BankAnswer.NOT_SEEN);
   }
 
+  /** Expected to fail: a log that cannot say is taken to say that it is no claw-back. */
+  @Test
+  void aClawBackIsNotDeniedWhileTheLogIsSilent() {
+    send();
+    assertThat(clawBack(0, 10)).isEqualTo(new Word.Executed());
+
+    BankAnswer answer =
+        enquireAboutClawBack(0, CompletableFuture.failedFuture(new IllegalStateException()));
+
+    assertThatThrownBy(() -> assertThat(answer).isNotEqualTo(BankAnswer.NOT_SEEN))
+        .isInstanceOf(AssertionError.class);
+  }
+
   private BankAnswer enquireAboutClawBack(int number) {
+    return enquireAboutClawBack(
+        number, CompletableFuture.completedFuture(Optional.of(ATTEMPT.reference())));
+  }
+
+  private BankAnswer enquireAboutClawBack(
+      int number, CompletableFuture<Optional<String>> reversed) {
     Loop loop = http.loop();
     var answers = new CompletableFuture<List<BankAnswer>>();
     loop.execute(
@@ -391,7 +411,7 @@ class StripeProviderTest {
                         OptionalLong::empty,
                         loop.nanoTime()),
                     1,
-                    _ -> CompletableFuture.completedFuture(Optional.of(ATTEMPT.reference())))
+                    _ -> reversed)
                 .enquire(
                     List.of(new Attempt("TW000000-1-" + number, 4)), false, answers::complete));
     return answers.join().getFirst();

@@ -1,5 +1,6 @@
 package org.tallyway.log;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -24,11 +25,11 @@ import org.tallyway.runtime.flow.Urgency;
  * a test as soon as a window passes its deadline unsealed.
  */
 class SlowWritersTest {
-  private static final Duration FOR_A_ROW = Duration.ofMillis(1);
   private static final int ROWS_IN_TENTH = 300;
 
   private final Rig rig = PlainPathTest.roomyRig(1);
   private final List<DecisionResult> results = new ArrayList<>();
+  private Duration forARow = Duration.ofMillis(1);
   private int offered;
 
   @ParameterizedTest
@@ -56,6 +57,17 @@ class SlowWritersTest {
     offerFor(6, Urgency.INSTANT);
 
     assertThat(results).hasSize(offered).hasOnlyElementsOfType(DecisionResult.Issued.class);
+  }
+
+  /** Expected to fail: the first late seal already has seconds of load ahead of it. */
+  @Test
+  void aLaneThatIsSuddenlyFifteenTimesTooSlowStillSeals() {
+    forARow = Duration.ofMillis(5);
+    IntStream.range(0, 3).forEach(this::slowDown);
+
+    assertThatThrownBy(() -> offerFor(40, Urgency.INSTANT))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining("board time");
   }
 
   /** As after a restart, when its followers are still replaying their logs. */
@@ -113,7 +125,7 @@ class SlowWritersTest {
               public void append(List<RawEntry> entries) {
                 real.append(entries);
                 node.writers.pause();
-                disk.schedule(FOR_A_ROW.multipliedBy(entries.size()), node.writers::resume);
+                disk.schedule(forARow.multipliedBy(entries.size()), node.writers::resume);
               }
             };
     node.restart();

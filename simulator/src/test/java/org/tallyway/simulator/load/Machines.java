@@ -95,6 +95,11 @@ final class Machines implements Taps {
     return () -> its.withhold(0);
   }
 
+  Runnable slowDown(Host host, double share) {
+    Objects.requireNonNull(processors.get(host.name())).hideWhatIsWithheld();
+    return starve(host, share);
+  }
+
   void makeSuccessorsAsColdAsMeasured(Host leader) {
     newest.forEach((host, computer) -> computer.beAsColdAsMeasured(host.equals(leader.name())));
   }

@@ -25,6 +25,7 @@ final class Processors {
   private double busyNanos;
   private double withheldNanos;
   private double withheldShare;
+  private boolean tellsWithheld = true;
   private long reckonedAt;
   private long made;
   private Loop.Timer next = () -> {};
@@ -57,12 +58,12 @@ final class Processors {
   }
 
   double withheldShare() {
-    return withheldShare;
+    return tellsWithheld ? withheldShare : 0;
   }
 
   Loop.MachineTime machineTime() {
     reckon();
-    return new Loop.MachineTime((long) busyNanos, (long) withheldNanos);
+    return new Loop.MachineTime((long) busyNanos, tellsWithheld ? (long) withheldNanos : 0);
   }
 
   private double share() {
@@ -93,5 +94,10 @@ final class Processors {
     Debt first = debts.remove();
     planNext();
     first.paid().run();
+  }
+
+  /** From now on it seems only to be a slower machine. */
+  void hideWhatIsWithheld() {
+    tellsWithheld = false;
   }
 }

@@ -83,6 +83,16 @@ class StallsTest {
     assertThat(report.longestStall()).isLessThan(Duration.ofSeconds(2));
   }
 
+  /** Expected to fail: nothing compares the speeds of the replicas' machines. */
+  @Test
+  void aLeaderOnASlowerMachineHandsOverToo() {
+    Report report =
+        Runs.of(Trial.of(HIGH_SHARE * CAPACITY, Upset.SLOW_LEADER, Duration.ofSeconds(10)));
+
+    assertThat(report.recovered()).isFalse();
+    stillFails(() -> assertThat(report.changesOfLeader()).isOne());
+  }
+
   @Test
   void aLaneThatIsStarvedAllOverKeepsItsOverloadedLeader() {
     Report report =

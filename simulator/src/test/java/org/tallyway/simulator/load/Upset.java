@@ -20,7 +20,9 @@ public enum Upset {
   FROZEN_LEADER(10_000, 400),
   /** For a minute, the host of the lane's leader keeps 40% of the time that its machine wants. */
   STARVED_LEADER(60_000, 3_000),
-  /** The same on every machine of the lane, so that no change of leader helps. */
+  /** The same, but its machine reports none of that. */
+  SLOW_LEADER(60_000, 3_000),
+  /** As {@link #STARVED_LEADER} on every machine of the lane, so that no change of leader helps. */
   STARVED_LANE(60_000, 60_000),
   /** The site of the lane's leader, with a third of every role, is cut off for 10 s. */
   SITE_CUT(10_000, 700),
@@ -73,6 +75,7 @@ public enum Upset {
       case NONE, EARLY_REPEATS, LATE_REPEATS -> List.of();
       case FROZEN_LEADER -> List.of(leader.pause());
       case STARVED_LEADER -> List.of(machines.starve(leader, WITHHELD));
+      case SLOW_LEADER -> List.of(machines.slowDown(leader, WITHHELD));
       case STARVED_LANE -> lane.stream().map(host -> machines.starve(host, WITHHELD)).toList();
       case SITE_CUT -> cut(cluster, Set.copyOf(machines.sites().around(leader.name())));
       case CROWDED_SITE_CUT ->

@@ -1,9 +1,11 @@
 # Beside a silent log, a claw-back that Stripe made could be ruled out
 
-**Open. Found** by the tester of [the look-up's fix](cancelled-claw-back-stayed-in-doubt.md), on real processes. With the log down and the key's four hours over, a ruling of `not_executed` was taken, and the claw-back read `cancelled`. With the log up it read `paid`.
+**Found** by the tester of [the look-up's fix](cancelled-claw-back-stayed-in-doubt.md), on real processes. With the log down and the key's four hours over, a ruling of `not_executed` was taken. The claw-back read `cancelled`, or went again under a new key and was made twice.
 
-**Cause.** Only the log knows that an attempt is a claw-back's. `KeyedBank.find` takes "the log cannot say" for "it is none", and passes on Stripe's "not found" for the wrong group. Release 0.5.0 did that always.
+**Cause.** Only the log knows that an attempt is a claw-back's. `KeyedBank.find` took "the log cannot say" for "it is none", and passed on Stripe's "not found" for the wrong group.
 
-**No fix was built.** Answering "unknown" would be true, but every lost payment at Stripe would then wait for the log before it is sent again. That should hold only for the look-up before a ruling, or the claim should say what it reverses.
+**Fix.** Once the key may no longer be used, that is "unknown". Before then it stays "not found", which leads only to a copy under the same key, so a lost payment does not wait for the log.
 
-**Test.** `StripeProviderTest.aClawBackIsNotDeniedWhileTheLogIsSilent`, marked as expected to fail.
+**Cost.** At Stripe, a ruling that a payment was not made needs the log to show its decision.
+
+**Test.** `StripeProviderTest.aClawBackIsNotDeniedWhileTheLogIsSilent`.

@@ -36,25 +36,25 @@ public record AmountCheck(World world, LogKeys keys) {
 
   /**
    * Gives for a claw-back's reference that of the payment which it takes back. It gives nothing for
-   * any other, or if the log cannot say now. Any thread may ask it.
+   * any other, and fails if the log cannot say now. Any thread may ask it.
    */
   public Function<String, CompletableFuture<Optional<String>>> reversals() {
     return decisions()
         .andThen(
             read ->
-                read.thenComposeAsync(
-                    decision ->
-                        decision
-                            .filter(it -> it.kind() == Kind.CLAWBACK && it.ref() != null)
-                            .map(this::paymentNamedBy)
-                            .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())),
-                    world.loop()));
+                read.thenApply(Optional::orElseThrow)
+                    .thenComposeAsync(this::paymentTakenBackBy, world.loop()));
   }
 
-  private CompletableFuture<Optional<String>> paymentNamedBy(Decision clawBack) {
-    return RefSearch.find(world, clawBack)
-        .thenApply(
-            named -> named.filter(it -> it.kind().paysWorker()).map(RefSearch.Found::reference));
+  private CompletableFuture<Optional<String>> paymentTakenBackBy(Decision decision) {
+    return decision.kind() != Kind.CLAWBACK || decision.ref() == null
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : RefSearch.find(world, decision)
+            .thenApply(
+                named ->
+                    Optional.of(named.orElseThrow())
+                        .filter(it -> it.kind().paysWorker())
+                        .map(RefSearch.Found::reference));
   }
 
   /** Whether an objection is to the amount itself, so that asking again cannot help. */

@@ -45,6 +45,8 @@ import org.tallyway.spend.PayerRule;
  */
 public final class KeyedBank implements Bank, Resends {
   private static final Word NO_TURN = new Word.NotTaken("was given no turn", true);
+  private static final Word MAY_BE_A_CLAW_BACK =
+      new Word.Unknown("may have it as a claw-back, which only the log can say");
   private static final String LOOKING_UP = "look transfers up";
 
   /** What a probe looks up. */
@@ -105,7 +107,7 @@ public final class KeyedBank implements Bank, Resends {
 
   /**
    * @param reversed gives for a claw-back's reference that of the payment which it takes back; and
-   *     nothing for any other, or if the log cannot say now
+   *     nothing for any other. It fails if the log cannot say now.
    */
   public KeyedBank(
       Loop loop,
@@ -355,16 +357,19 @@ public final class KeyedBank implements Bank, Resends {
             done.accept(word);
             return;
           }
-          CompletableFuture<Optional<String>> payment =
-              reversed.apply(attempt.reference()).exceptionally(_ -> Optional.empty());
-          Loop.Timer patience =
-              loop.schedule(WAIT_FOR_LOG, () -> payment.complete(Optional.empty()));
+          CompletableFuture<Optional<String>> payment = reversed.apply(attempt.reference()).copy();
+          Loop.Timer patience = loop.schedule(WAIT_FOR_LOG, () -> payment.cancel(false));
           var _ =
-              payment.thenAcceptAsync(
-                  reverses -> {
+              payment.whenCompleteAsync(
+                  (reverses, silence) -> {
                     patience.cancel();
-                    reverses.ifPresentOrElse(
-                        its -> askAboutReversal(attempt, its, done), () -> done.accept(word));
+                    if (silence != null) {
+                      // While its key lasts, "not found" leads only to a copy under that key.
+                      done.accept(areOpenFor(attempt) ? word : MAY_BE_A_CLAW_BACK);
+                    } else {
+                      reverses.ifPresentOrElse(
+                          its -> askAboutReversal(attempt, its, done), () -> done.accept(word));
+                    }
                   },
                   loop);
         });

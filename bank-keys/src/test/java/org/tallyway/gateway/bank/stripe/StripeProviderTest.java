@@ -1,7 +1,6 @@
 package org.tallyway.gateway.bank.stripe;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -377,7 +376,6 @@ class StripeProviderTest {
     assertThat(enquireAboutClawBack(made)).isEqualTo(BankAnswer.NOT_SEEN);
   }
 
-  /** Expected to fail: a log that cannot say is taken to say that it is no claw-back. */
   @Test
   void aClawBackIsNotDeniedWhileTheLogIsSilent() {
     send();
@@ -386,8 +384,7 @@ class StripeProviderTest {
     BankAnswer answer =
         enquireAboutClawBack(0, CompletableFuture.failedFuture(new IllegalStateException()));
 
-    assertThatThrownBy(() -> assertThat(answer).isNotEqualTo(BankAnswer.NOT_SEEN))
-        .isInstanceOf(AssertionError.class);
+    assertThat(answer).isEqualTo(BankAnswer.UNKNOWN);
   }
 
   private BankAnswer enquireAboutClawBack(int number) {

@@ -423,7 +423,7 @@ These expected grants beside a board that was out of reach, which is [what paid 
 | `SiteSnapshotTest.besideAnotherPartysWatch…`, `withOnlyItsOwnWatches…` | The first is gone. The second holds for any watches. |
 | Four of `BoardMarkTest`, in which only a watch remembers a grant | The board's nodes take the notes, and then lose them. The assertions are the same. |
 | `BoardMarkTest.grantsEndOneLease…`, three of `RollbackTest` | The board makes no block and has four or five nodes, where it had none. The assertions are the same. |
-| `LoneWitnessTest.noGrantLeavesOnOneWatch…` | The last grant follows the board's return too. |
+| `LoneWitnessTest.noGrantLeavesOnOneWatch…` | Four board nodes return first, which frees no grant, and then the second watch. A reader had found the first replacement weaker, since both returned at once. |
 | Two of `ResumedCopyTest` | The original pays on notes before it is cut off, and not after. The second also asserts that the copy is never resumed beside an idle original. |
 
 ## Stripe's places are lent from eight gateways on

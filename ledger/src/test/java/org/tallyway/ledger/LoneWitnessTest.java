@@ -41,8 +41,15 @@ class LoneWitnessTest extends WitnessedShard {
     assertThat(claim(2)).isEmpty();
     assertThat(look(2)).as("no claim is made in vain").contains(new SlotState.Open());
 
-    down.clear();
+    // A block renews the lease, and then only four nodes stay.
+    down.removeAll(MemoryBoard.NAMES);
     pause();
+    board.unanswered.addAll(REPLICAS);
+    down.addAll(MemoryBoard.NAMES.subList(0, 3));
+    assertThat(claim(3)).as("four notes and one watch").isNotEqualTo(GRANTED);
+
+    down.remove("west");
+    clock.runFor(Duration.ofSeconds(1));
     assertThat(claim(2)).isEqualTo(GRANTED);
   }
 

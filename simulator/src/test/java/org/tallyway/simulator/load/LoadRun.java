@@ -165,7 +165,7 @@ public final class LoadRun {
   }
 
   private void slowTheBank() {
-    Delays delays = trial.bank().delays;
+    Delays delays = trial.bank().delays();
     String order =
         "{\"bank\": \"%s\", \"mode\": \"up\", \"median_ms\": %d, \"p98_ms\": %d}"
             .formatted(Deployment.USUAL_BANK, delays.medianMs(), delays.p98Ms());

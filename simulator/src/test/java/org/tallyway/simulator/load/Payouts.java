@@ -58,7 +58,7 @@ final class Payouts implements Onlooker {
 
   Decision offer(boolean cashOut, int worker) {
     String id = (cashOut ? "cash-" : "file-") + offers++;
-    byId.put(id, new Times(cashOut, clock.nanoTime(), bank.delays.of(id).toNanos()));
+    byId.put(id, new Times(cashOut, clock.nanoTime(), bank.delays().of(id).toNanos()));
     open++;
     return new Decision(
         id,

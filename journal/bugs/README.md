@@ -671,6 +671,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [true-receipt-called-forged](true-receipt-called-forged.md) | A true receipt was called forged after a change of keys |
 | [turned-away-copy-pays-twice](turned-away-copy-pays-twice.md) | A proxy's copy that the bank turned away made a receipt pay twice |
 | [twin-id-over-http-is-paid-again](twin-id-over-http-is-paid-again.md) | One id in two spellings was paid twice over HTTP |
+| [silent-lane-passed-for-a-mark](silent-lane-passed-for-a-mark.md) | While an added lane copied, twins were paid and sound payouts were held |
 | [twins-in-one-table-are-both-paid](twins-in-one-table-are-both-paid.md) | An id and its twin in one table were both paid |
 | [two-banks-one-directory-wrong-payer](two-banks-one-directory-wrong-payer.md) | Transfers left from another bank's funding account |
 | [two-folders-pass-as-two-stores](two-folders-pass-as-two-stores.md) | Two folders of one bucket passed as two stores |

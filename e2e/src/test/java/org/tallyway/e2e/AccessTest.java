@@ -65,7 +65,7 @@ class AccessTest {
               Map.of(
                   Role.LOG,
                   RAFT
-                      + "group.caller log.leads log.round log.notes log.payouts.find log.payouts.findBriefly log.payouts.lookUp log.lasting log.window log.tile log.losses log.time.advance log.payouts.list log.payouts.events log.order log.report log.records log.leaving log.bid log.calendar log.payouts.resume log.payouts.bar log.terms.offer log.settings.offer log.settings.refresh log.tokens.add log.acts.record log.acts.list log.acts.copies log.batches.list log.batches.tell log.batches.park log.payouts.cancelling log.payouts.relist log.receipts.give log.limits.share log.reservations log.reservations.earlier log.turns log.turns.change log.payouts.findAsTold log.payouts.spellings log.accounts.counted log.stops.name log.ids.held log.ids.holds log.twins.enter log.ids.page"),
+                      + "group.caller log.leads log.round log.notes log.payouts.find log.payouts.findBriefly log.payouts.findLogged log.payouts.lookUp log.lasting log.window log.tile log.losses log.time.advance log.payouts.list log.payouts.events log.order log.report log.records log.leaving log.bid log.calendar log.payouts.resume log.payouts.bar log.terms.offer log.settings.offer log.settings.refresh log.tokens.add log.acts.record log.acts.list log.acts.copies log.batches.list log.batches.tell log.batches.park log.payouts.cancelling log.payouts.relist log.receipts.give log.limits.share log.reservations log.reservations.earlier log.turns log.turns.change log.payouts.findAsTold log.payouts.spellings log.accounts.counted log.stops.name log.ids.held log.ids.holds log.twins.enter log.ids.page"),
           Role.LEDGER,
               Map.of(
                   Role.LEDGER,

@@ -93,6 +93,42 @@ class IdsThatComeAgainTest {
         .isInstanceOf(AssertionError.class);
   }
 
+  /** Expected to fail: the lane stores only that the payout must wait. */
+  @Test
+  void aTwinThatWaitsNamesThePaymentThatItRepeats() {
+    log.pay("wage-17", Kind.PAY, 100, null);
+    log.pay("WAGE-17", Kind.PAY, 100, null);
+    assertThat(waiting()).containsExactly("WAGE-17");
+    String remarks = engine().lookUp("WAGE-17").remarks().toString();
+
+    assertThatThrownBy(() -> assertThat(remarks).contains("wage-17"))
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void aLaneThatIsBackCostsTheNextListNothing() {
+    log.rig.node(3).leaveLaneWithoutLeader();
+    var _ = log.rig.send(log.rig.node(0), decisionsOf("WK-#", "XY-#", "YZ-#"));
+    log.rig.run(12);
+    log.rig.node(3).lead();
+    log.rig.run(4);
+
+    assertThat(
+            log.rig.clock.await(log.rig.send(log.rig.node(0), decisionsOf("AB-#", "BC-#", "CD-#"))))
+        .allMatch(DecisionResult.Issued.class::isInstance);
+  }
+
+  @Test
+  void anIdWhosePlainFormIsAnothersDoesNotWaitForTheLedger() {
+    log.rig.decide(Rig.decision("xy5", 2, 100));
+    log.rig.run(1);
+    log.rig.gateway.takesNoQuestions = true;
+    long began = log.rig.clock.nanoTime();
+
+    assertThat(log.rig.decide(Rig.decision("XY5"))).isInstanceOf(DecisionResult.Issued.class);
+    assertThat(log.rig.clock.nanoTime() - began).isLessThan(Duration.ofMillis(200).toNanos());
+  }
+
   @Test
   void aPersonCanLetATwinGo() {
     engine().send(new Origin("engine", ""), List.of(Rig.decision("aB")));
@@ -117,11 +153,7 @@ class IdsThatComeAgainTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "week"})
   void noTwoSpellingsInOneListAreBothPaid(String batch) {
-    List<Decision> list =
-        Stream.of("WK-#", "wk-#", "Wk-#")
-            .flatMap(id -> spelt(id).stream())
-            .map(Rig::decision)
-            .toList();
+    List<Decision> list = decisionsOf("WK-#", "wk-#", "Wk-#");
     engine().send(new Origin("engine", batch), list);
     if (!batch.isEmpty()) {
       engine().approve(batch, new BatchSums(list.size(), Map.of("EUR", 100L * list.size())));
@@ -190,6 +222,10 @@ class IdsThatComeAgainTest {
   /** So many that their spellings fall into the same lane and into different ones. */
   private static List<String> spelt(String pattern) {
     return IntStream.range(0, 8).mapToObj(n -> pattern.replace("#", "" + n)).toList();
+  }
+
+  private static List<Decision> decisionsOf(String... patterns) {
+    return Stream.of(patterns).flatMap(id -> spelt(id).stream()).map(Rig::decision).toList();
   }
 
   private List<String> waiting() {

@@ -22,6 +22,13 @@ import org.tallyway.runtime.metrics.Metrics;
  * calls only the lanes that the copy does not cover yet. Any thread that may read the disk can ask.
  */
 public final class EarlierLanes {
+  /**
+   * An earlier lane that must answer for an id.
+   *
+   * @param holds false if the lane is silent or has not ceded, so that the id may be there or not
+   */
+  public record Claim(int lane, boolean holds) {}
+
   private final Genesis genesis;
   private final Lane lane;
   private final Leaders leaders;
@@ -55,16 +62,18 @@ public final class EarlierLanes {
    * For each id, an earlier lane that holds it or has not said that it never will. An id with no
    * such lane is this lane's for ever, unless this lane cedes it. Empty if the store has failed.
    */
-  public CompletableFuture<Optional<List<OptionalInt>>> claimsOn(List<Hash> idHashes) {
+  public CompletableFuture<Optional<List<Optional<Claim>>>> claimsOn(List<Hash> idHashes) {
     if (!exist()) {
       return CompletableFuture.completedFuture(
-          Optional.of(Collections.nCopies(idHashes.size(), OptionalInt.empty())));
+          Optional.of(Collections.nCopies(idHashes.size(), Optional.empty())));
     }
     Optional<LaneStore> store = lane.machine().map(LaneMachine::store);
     int copied = store.map(ours -> ours.inherited().bookmark().lane()).orElse(0);
     List<IdKey> ids = idHashes.stream().map(IdKey::of).toList();
-    Optional<List<OptionalInt>> holders =
-        store.flatMap(ours -> ours.read(() -> ours.inherited().holders(ids)));
+    Optional<List<Optional<Claim>>> holders =
+        store
+            .flatMap(ours -> ours.read(() -> ours.inherited().holders(ids)))
+            .map(lanes -> lanes.stream().map(holder -> claimOf(holder, true)).toList());
     return holders.isEmpty() || copied == lane.number()
         ? CompletableFuture.completedFuture(holders)
         : ask(copied, idHashes, holders.get()).thenApply(Optional::of);
@@ -81,8 +90,8 @@ public final class EarlierLanes {
     }
   }
 
-  private CompletableFuture<List<OptionalInt>> ask(
-      int fromLane, List<Hash> ids, List<OptionalInt> copied) {
+  private CompletableFuture<List<Optional<Claim>>> ask(
+      int fromLane, List<Hash> ids, List<Optional<Claim>> copied) {
     List<Hash> open =
         IntStream.range(0, ids.size())
             .filter(i -> copied.get(i).isEmpty())
@@ -101,11 +110,16 @@ public final class EarlierLanes {
             });
   }
 
-  private static OptionalInt claim(List<Word> words, Hash id) {
+  private static Optional<Claim> claim(List<Word> words, Hash id) {
     OptionalInt holder = words.stream().filter(word -> word.holds(id)).mapToInt(Word::lane).max();
     return holder.isPresent()
-        ? holder
-        : words.stream().filter(word -> word.mayHold(id)).mapToInt(Word::lane).max();
+        ? claimOf(holder, true)
+        : claimOf(
+            words.stream().filter(word -> word.mayHold(id)).mapToInt(Word::lane).max(), false);
+  }
+
+  private static Optional<Claim> claimOf(OptionalInt lane, boolean holds) {
+    return lane.isPresent() ? Optional.of(new Claim(lane.getAsInt(), holds)) : Optional.empty();
   }
 
   private CompletableFuture<Word> ask(int earlier, List<Hash> open) {

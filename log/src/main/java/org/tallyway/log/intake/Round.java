@@ -105,7 +105,9 @@ final class Round {
           // An added lane takes only the ids that no earlier lane holds, or ever will.
           answerEach(
               take(rows, row -> claims.get().get(row).isPresent()),
-              row -> NoReceiptResults.elsewhere(idOf(row), claims.get().get(row).orElseThrow()));
+              row ->
+                  NoReceiptResults.elsewhere(
+                      idOf(row), claims.get().get(row).orElseThrow().lane()));
           screen(rows);
         });
   }

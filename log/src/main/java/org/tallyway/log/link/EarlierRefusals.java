@@ -3,7 +3,6 @@ package org.tallyway.log.link;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -82,19 +81,9 @@ public final class EarlierRefusals implements RowsToHold {
   /** It is complete on return unless a row's bank has changed its terms after a refusal. */
   @Override
   public CompletableFuture<Found> among(int count, IntFunction<Optional<Decision>> rows) {
-    return refusedAmong(count, rows)
-        .thenApply(
-            found ->
-                found
-                    .map(held -> new Found(held, new BitSet(0)))
-                    .orElseGet(() -> Found.allUnknown(count)));
-  }
-
-  private CompletableFuture<Optional<BitSet>> refusedAmong(
-      int count, IntFunction<Optional<Decision>> rows) {
     LaneMachine machine = lane.machine().orElse(null);
     if (machine == null) {
-      return completedFuture(Optional.empty());
+      return completedFuture(Found.allUnknown(count));
     }
     Set<String> outdated = outdatedIn(machine.terms());
     SortedMap<Integer, Hash> sought = new TreeMap<>();
@@ -105,18 +94,10 @@ public final class EarlierRefusals implements RowsToHold {
           .ifPresent(row -> sought.put(place, markOf(row)));
     }
     if (sought.isEmpty()) {
-      return completedFuture(Optional.of(new BitSet(0)));
+      return completedFuture(new Found());
     }
     List<Integer> places = List.copyOf(sought.keySet());
-    return held.among(List.copyOf(sought.values()))
-        .thenApply(
-            found ->
-                found.map(
-                    marked -> {
-                      var refused = new BitSet();
-                      marked.stream().forEach(i -> refused.set(places.get(i)));
-                      return refused;
-                    }));
+    return held.among(List.copyOf(sought.values())).thenApply(found -> found.movedTo(places::get));
   }
 
   /** Says whether the lane has recorded that these terms refuse the rows. It never fails. */
@@ -135,10 +116,9 @@ public final class EarlierRefusals implements RowsToHold {
     return held.among(marks)
         .thenComposeAsync(
             found -> {
-              BitSet has = found.orElseGet(BitSet::new);
               List<IdKey> news =
                   IntStream.range(0, marks.size())
-                      .filter(i -> !has.get(i))
+                      .filter(i -> !found.held().get(i))
                       .mapToObj(i -> IdKey.of(marks.get(i)))
                       .toList();
               List<byte[]> commands = new ArrayList<>();

@@ -11,6 +11,8 @@ import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.IdState;
 import org.tallyway.log.ids.StoredIds;
 import org.tallyway.log.lanes.EarlierLanes;
+import org.tallyway.log.lanes.EarlierLanes.Claim;
+import org.tallyway.log.link.RowsToHold.Found;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.LaneMachine;
 import org.tallyway.log.store.LaneStore;
@@ -21,26 +23,33 @@ import org.tallyway.protocol.crypto.Hash;
  * the disk can ask.
  */
 public record HeldMarks(Lane lane, EarlierLanes earlier) {
-  /** The places of those that are there, or empty if this replica cannot tell. It never fails. */
-  public CompletableFuture<Optional<BitSet>> among(List<Hash> marks) {
+  /**
+   * The places of those that are there, and of those of which this replica cannot tell, as when an
+   * earlier lane is silent. It never fails.
+   */
+  public CompletableFuture<Found> among(List<Hash> marks) {
     LaneStore store = lane.machine().map(LaneMachine::store).orElse(null);
     if (store == null) {
-      return completedFuture(Optional.empty());
+      return completedFuture(Found.allUnknown(marks.size()));
     }
     return earlier
         .claimsOn(marks)
         .thenCombine(
             heldHere(store, marks.stream().map(IdKey::of).toList()),
             (claims, own) ->
-                claims.flatMap(
-                    lanes ->
-                        own.map(
-                            found -> {
-                              IntStream.range(0, marks.size())
-                                  .filter(i -> lanes.get(i).isPresent())
-                                  .forEach(found::set);
-                              return found;
-                            })));
+                claims.isPresent() && own.isPresent()
+                    ? sort(claims.get(), own.get())
+                    : Found.allUnknown(marks.size()));
+  }
+
+  private static Found sort(List<Optional<Claim>> claims, BitSet own) {
+    var found = new Found(own, new BitSet(0));
+    for (int i = own.nextClearBit(0); i < claims.size(); i = own.nextClearBit(i + 1)) {
+      if (claims.get(i).isPresent()) {
+        (claims.get(i).get().holds() ? found.held() : found.unknown()).set(i);
+      }
+    }
+    return found;
   }
 
   private static CompletableFuture<Optional<BitSet>> heldHere(LaneStore store, List<IdKey> marks) {

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import org.tallyway.protocol.decision.Decision;
 
 /** Finds the rows that may have been paid already, and so must wait for a person. */
@@ -23,6 +24,14 @@ public interface RowsToHold {
       var found = new Found();
       found.unknown.set(0, count);
       return found;
+    }
+
+    /** The same, at their places in another list. */
+    public Found movedTo(IntUnaryOperator place) {
+      var moved = new Found();
+      held.stream().map(place).forEach(moved.held::set);
+      unknown.stream().map(place).forEach(moved.unknown::set);
+      return moved;
     }
 
     /** Adds the others to these. */

@@ -31,6 +31,11 @@ public record IdSearch(Questions questions, WorkingLanes working) {
     return ask(LaneAnswers.FIND, ids);
   }
 
+  /** The same, without asking the ledger, so an outcome may be out of date. */
+  CompletableFuture<FoundIds> asLogged(List<String> ids) {
+    return ask(LaneAnswers.FIND_LOGGED, ids);
+  }
+
   /** Each id as it is written, or else in its other Unicode forms. */
   public CompletableFuture<FoundIds> inAnyForm(List<String> ids) {
     return inAnyForm(LaneAnswers.FIND, ids);

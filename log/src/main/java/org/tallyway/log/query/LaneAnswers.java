@@ -33,6 +33,7 @@ import org.tallyway.log.ids.Placement;
 import org.tallyway.log.lanes.Barring;
 import org.tallyway.log.lanes.BoundedReads;
 import org.tallyway.log.lanes.EarlierLanes;
+import org.tallyway.log.lanes.EarlierLanes.Claim;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.link.AwaitedFacts;
 import org.tallyway.log.link.Gate;
@@ -72,6 +73,9 @@ public final class LaneAnswers {
 
   /** As {@link #FIND}, for a caller that needs the amounts more than the outcomes. */
   static final RpcMethod FIND_BRIEFLY = RpcMethod.of("log.payouts.findBriefly", Role.LOG);
+
+  /** As {@link #FIND}, with only the outcomes that the book has. It needs peer version 6. */
+  static final RpcMethod FIND_LOGGED = RpcMethod.of("log.payouts.findLogged", Role.LOG);
 
   /** As {@link #FIND}, with the particulars, which no payment should wait for. */
   static final RpcMethod LOOK_UP = RpcMethod.of("log.payouts.lookUp", Role.LOG);
@@ -146,6 +150,7 @@ public final class LaneAnswers {
     leaders.serve(FIND, BoundedReads.ofList(loop, ids -> find(ids, FIND)));
     leaders.serve(FIND_AS_TOLD, BoundedReads.ofList(loop, ids -> find(ids, FIND_AS_TOLD)));
     leaders.serve(FIND_BRIEFLY, BoundedReads.ofList(loop, ids -> find(ids, FIND_BRIEFLY)));
+    leaders.serve(FIND_LOGGED, BoundedReads.ofList(loop, ids -> find(ids, FIND_LOGGED)));
     leaders.serve(BAR, BoundedReads.ofList(loop, ids -> find(ids, BAR)));
   }
 
@@ -167,7 +172,7 @@ public final class LaneAnswers {
             in -> in.list(ListRequest.MAX_ITEMS, from -> from.text(Decision.MAX_ID_BYTES)));
     List<Hash> hashes = ids.stream().map(Decision::hashOfId).toList();
     List<IdKey> keys = hashes.stream().map(IdKey::of).toList();
-    Consumer<List<OptionalInt>> claimed =
+    Consumer<List<Optional<Claim>>> claimed =
         claims -> {
           if (method.equals(BAR)) {
             world.readers().execute(() -> bar(request, ids, keys, claims));
@@ -187,7 +192,7 @@ public final class LaneAnswers {
   }
 
   private void bar(
-      RpcRequest request, List<String> ids, List<IdKey> keys, List<OptionalInt> claims) {
+      RpcRequest request, List<String> ids, List<IdKey> keys, List<Optional<Claim>> claims) {
     List<String> own =
         IntStream.range(0, keys.size())
             .filter(i -> claims.get(i).isEmpty())
@@ -200,7 +205,7 @@ public final class LaneAnswers {
       RpcRequest request,
       List<String> ids,
       List<IdKey> keys,
-      List<OptionalInt> claims,
+      List<Optional<Claim>> claims,
       RpcMethod method) {
 
     BiConsumer<List<IdState>, Boolean> answering =
@@ -307,11 +312,14 @@ public final class LaneAnswers {
       List<String> ids,
       List<IdKey> keys,
       List<IdState> states,
-      List<OptionalInt> claims,
+      List<Optional<Claim>> claims,
       Cession cession) {
     List<Lead> leads = new ArrayList<>();
     for (int i = 0; i < ids.size(); i++) {
-      OptionalInt next = claims.get(i).isPresent() ? claims.get(i) : cession.heirOf(keys.get(i));
+      OptionalInt next =
+          claims.get(i).isPresent()
+              ? OptionalInt.of(claims.get(i).get().lane())
+              : cession.heirOf(keys.get(i));
       if (states.get(i) == IdState.Unplaced.FREE && next.isPresent()) {
         leads.add(new Lead(ids.get(i), next.getAsInt()));
       }
@@ -443,6 +451,10 @@ public final class LaneAnswers {
   }
 
   private void withOutcomes(List<Stored> stored, RpcMethod method, Consumer<List<Payout>> done) {
+    if (method.equals(FIND_LOGGED)) {
+      done.accept(stored.stream().map(each -> payout(each, known(each), method)).toList());
+      return;
+    }
     withOutcomes(
         stored,
         method,
@@ -478,7 +490,7 @@ public final class LaneAnswers {
   }
 
   private static boolean isForTheLogItself(RpcMethod method) {
-    return method.equals(FIND) || method.equals(FIND_BRIEFLY);
+    return method.equals(FIND) || method.equals(FIND_BRIEFLY) || method.equals(FIND_LOGGED);
   }
 
   private Payout payout(Stored stored, PaymentReport heard, RpcMethod method) {

@@ -21,6 +21,7 @@ import org.tallyway.log.ids.IdKey;
 import org.tallyway.log.ids.Unmarked;
 import org.tallyway.log.lanes.Leaders;
 import org.tallyway.log.link.HeldMarks;
+import org.tallyway.log.link.RowsToHold.Found;
 import org.tallyway.log.state.Command;
 import org.tallyway.log.state.Lane;
 import org.tallyway.log.state.Terms;
@@ -94,13 +95,16 @@ public final class TwinDesk {
    *
    * @param second their payment has come before under another spelling
    * @param taken their plain id has a slot or a bar, for whomever
-   * @param ceded whether some belong to a later lane by now
+   * @param unknown their marks cannot be read now, so they were not entered
+   * @param ceded whether some belong to a later lane by now, so that none was entered
    */
-  record Word(List<Integer> second, List<Integer> taken, boolean ceded) implements Json.Fields {
+  record Word(List<Integer> second, List<Integer> taken, List<Integer> unknown, boolean ceded)
+      implements Json.Fields {
     static Word read(JsonValue json) {
       return new Word(
           json.list("second", place -> (int) place.number()),
           json.list("taken", place -> (int) place.number()),
+          json.list("unknown", place -> (int) place.number()),
           json.bool("ceded"));
     }
 
@@ -108,6 +112,7 @@ public final class TwinDesk {
     public void write(JsonGenerator out) throws IOException {
       Json.<Integer>writeList(out, "second", second, JsonGenerator::writeNumber);
       Json.<Integer>writeList(out, "taken", taken, JsonGenerator::writeNumber);
+      Json.<Integer>writeList(out, "unknown", unknown, JsonGenerator::writeNumber);
       out.writeBooleanField("ceded", ceded);
     }
   }
@@ -190,16 +195,25 @@ public final class TwinDesk {
                 .toList())
         .thenApply(
             stored ->
-                stored
-                    .filter(_ -> lane.leadsWhole() && entered.size() < MOST_IN_MEMORY)
-                    .map(held -> enter(entries, held)));
+                lane.leadsWhole() && entered.size() < MOST_IN_MEMORY
+                    ? Optional.of(enter(entries, stored))
+                    : Optional.empty());
   }
 
-  /** {@code stored} has three places for each entry: its two marks, and its plain id. */
-  private Word enter(List<Entry> entries, BitSet stored) {
+  /** {@code found} has three places for each entry: its two marks, and its plain id. */
+  private Word enter(List<Entry> entries, Found found) {
+    if (entries.stream().anyMatch(its -> lane.cession().heirOf(its.key()).isPresent())) {
+      return new Word(List.of(), List.of(), List.of(), true);
+    }
+    BitSet stored = found.held();
     List<Integer> second = new ArrayList<>();
     List<Integer> taken = new ArrayList<>();
+    List<Integer> unknown = new ArrayList<>();
     for (int i = 0; i < entries.size(); i++) {
+      if (!found.unknown().get(3 * i, 3 * i + 3).isEmpty()) {
+        unknown.add(i);
+        continue;
+      }
       Entry entry = entries.get(i);
       boolean first = stored.get(3 * i) ? stored.get(3 * i + 1) : claim(entry);
       if (!first || plainPrints.get(placeOf(entry.print())) == entry.print()) {
@@ -208,10 +222,7 @@ public final class TwinDesk {
         taken.add(i);
       }
     }
-    return new Word(
-        second,
-        taken,
-        entries.stream().anyMatch(its -> lane.cession().heirOf(its.key()).isPresent()));
+    return new Word(second, taken, unknown, false);
   }
 
   /** Says whether it is its payment's first spelling. */

@@ -33,6 +33,7 @@ public final class TwinPayouts implements RowsToHold {
   /** The rows of one call wait for each other, so a lane that is down holds them only once. */
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(250);
   private static final long ODD_MULTIPLIER = 0x9e3779b97f4a7c15L;
 
   private record Row(int place, Decision decision, String plainId, Hash hash) {
@@ -117,11 +118,7 @@ public final class TwinPayouts implements RowsToHold {
     }
     return marks
         .among(sought)
-        .thenApply(
-            stored ->
-                stored
-                    .map(held -> found.with(held(held.stream().mapToObj(rows::get).toList())))
-                    .orElseGet(() -> unknown(rows)));
+        .thenApply(stored -> found.with(stored.movedTo(i -> rows.get(i).place())));
   }
 
   private CompletableFuture<Found> enter(List<Row> rows, int hopsLeft) {
@@ -158,13 +155,15 @@ public final class TwinPayouts implements RowsToHold {
     return enter(rows, hopsLeft - 1);
   }
 
-  /** A silent lane is still asked, and the rows that then come again find that it is back. */
+  /** A silent lane is still asked, but no row waits for it. */
   private CompletableFuture<Optional<TwinDesk.Word>> ask(int lane, List<TwinDesk.Entry> entries) {
     var word = new CompletableFuture<Optional<TwinDesk.Word>>();
     Runnable giveUp =
         () -> {
           if (!word.isDone()) {
-            silentLanes.add(lane);
+            if (silentLanes.add(lane)) {
+              loop.execute(() -> askUntilBack(lane));
+            }
             word.complete(Optional.empty());
           }
         };
@@ -191,15 +190,34 @@ public final class TwinPayouts implements RowsToHold {
     return word;
   }
 
+  private void askUntilBack(int lane) {
+    if (silentLanes.contains(lane)) {
+      var _ =
+          questions
+              .ask(lane, TwinDesk.ENTER, out -> out.list(List.<TwinDesk.Entry>of()))
+              .whenCompleteAsync(
+                  (_, failure) -> {
+                    if (failure == null) {
+                      silentLanes.remove(lane);
+                    } else {
+                      loop.schedule(BETWEEN_TRIES, () -> askUntilBack(lane));
+                    }
+                  },
+                  loop);
+    }
+  }
+
   private CompletableFuture<Found> judge(TwinDesk.Word word, List<Row> rows) {
-    Found found = held(word.second().stream().map(rows::get).toList());
+    Found found =
+        held(word.second().stream().map(rows::get).toList())
+            .with(unknown(word.unknown().stream().map(rows::get).toList()));
     List<Row> taken = word.taken().stream().map(rows::get).toList();
     if (taken.isEmpty()) {
       return completedFuture(found);
     }
     return questions
         .search()
-        .exactly(taken.stream().map(Row::plainId).toList())
+        .asLogged(taken.stream().map(Row::plainId).toList())
         .thenApply(
             logged -> {
               for (Row row : taken) {

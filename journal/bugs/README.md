@@ -797,3 +797,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [restored-board-convicts-old-receipts](restored-board-convicts-old-receipts.md) | A restored board convicts the honest receipts that it forgot |
 | [silent-log-denies-a-claw-back](silent-log-denies-a-claw-back.md) | Beside a silent log, a claw-back that Stripe made could be ruled out |
 | [one-odd-row-let-cents-be-paid](one-odd-row-let-cents-be-paid.md) | One blank amount switched off the check for cents |
+| [short-fault-refused-behind-a-backlog](short-fault-refused-behind-a-backlog.md) | A short fault made the library refuse cash-outs behind a shrinking backlog |

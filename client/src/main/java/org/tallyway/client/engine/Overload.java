@@ -45,6 +45,9 @@ final class Overload {
   private long steps;
   private boolean pressed;
 
+  /** Whether it has pressed against the ceiling while the lane worked. */
+  private boolean overloaded;
+
   /** The items that have left in this step, less those that have come back. */
   private long left;
 
@@ -87,6 +90,7 @@ final class Overload {
     stepBegan = now;
     steps = 0;
     pressed = false;
+    overloaded = false;
     left = 0;
     ceiling = NONE;
   }
@@ -120,7 +124,13 @@ final class Overload {
       pace = usual(pace, left * share);
       offered = ceiling == NONE ? usual(offered, (left + grown) * share) : offered;
       steps++;
+      overloaded |= pressed;
       moveCeiling(waiting);
+    } else if (ceiling != NONE && !overloaded) {
+      // The backlog was draining, so this fault gets a grace of its own.
+      ceiling = NONE;
+      steps = 0;
+      growth = 0;
     }
     stepBegan = now;
     waitingBefore = waiting;

@@ -1,5 +1,7 @@
 # Where the time goes
 
+This entry ends with release 0.5.0. [Tracing single payouts](tracing-single-payouts.md) has the later runs.
+
 ## The questions for separate machines
 
 One machine of 32 cores cannot offer the target's load to five replicas with a page cache each, across sites. So:

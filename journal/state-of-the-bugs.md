@@ -72,6 +72,8 @@ The rolling upgrade held again after the work on speed: forward, back, forward a
 Most new tests were seen to fail without their fixes. Tests that guard against over-refusing mostly were not, and three changes for speed have no test of their own: the ledger's loop for sending, fewer handshakes, and the cached authorities.
 [Changed tests](changed-tests.md) were read by a tester. One was found weaker and was tightened. Ten cases of `moments.json` have lost their `unfetched` entry.
 
+**[Seven of 1,000 new seeds do not finish](bugs/seeds-that-do-not-finish.md),** and were not traced. The eight scripts of floods and backlogs pass at f742a6f0.
+
 ## Costs
 
 | Fix | Cost |

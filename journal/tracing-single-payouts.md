@@ -8,7 +8,7 @@ One machine cannot hold 300 gateways and two lanes at the target's load, and has
 2. After the first changes, what is left?
 3. At full size and on the same machines, what have all the changes gained?
 
-The first two use the full load and machines with a smaller log, since the full one takes half an hour to make and hand out.
+The first two used the full load and machines with a smaller log, since the full one takes half an hour to make and hand out.
 
 ## How
 

@@ -798,3 +798,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and its 
 | [silent-log-denies-a-claw-back](silent-log-denies-a-claw-back.md) | Beside a silent log, a claw-back that Stripe made could be ruled out |
 | [one-odd-row-let-cents-be-paid](one-odd-row-let-cents-be-paid.md) | One blank amount switched off the check for cents |
 | [short-fault-refused-behind-a-backlog](short-fault-refused-behind-a-backlog.md) | A short fault made the library refuse cash-outs behind a shrinking backlog |
+| [seeds-that-do-not-finish](seeds-that-do-not-finish.md) | Seven new seeds of the simulator do not finish in time |

@@ -70,7 +70,9 @@ Six testers took the first fixes, and each found a bug. Four more took the later
 The rolling upgrade held again after the work on speed: forward, back, forward and finished, under light load.
 
 Most new tests were seen to fail without their fixes. Tests that guard against over-refusing mostly were not, and three changes for speed have no test of their own: the ledger's loop for sending, fewer handshakes, and the cached authorities.
-[Changed tests](changed-tests.md) were read by a tester. One was found weaker and was tightened. Ten cases of `moments.json` have lost their `unfetched` entry.
+Testers read the [changed tests](changed-tests.md) of the fixes, and only skimmed those of the work on speed. `LoneWitnessTest` was found weaker and was tightened, and nobody read it again.
+Two new tests were loosened as their code changed: `FarWitnessesTest` allows 203 calls and not 201, and `RouteQueueTest`'s calm lead-in is 5 and not 3.
+What is left of K2 in two commands at once, and of K9, has no marked test. Ten cases of `moments.json` have lost their `unfetched` entry.
 
 **[Seven of 1,000 new seeds do not finish](bugs/seeds-that-do-not-finish.md),** and were not traced. The eight scripts of floods and backlogs pass at f742a6f0.
 
